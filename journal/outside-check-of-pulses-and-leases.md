@@ -52,7 +52,7 @@ All had four cores of a shared virtual machine (AMD EPYC, Linux 7.3).
 | **A busy service with a budget under 1% is never pulsed.** The first odds are 1%. An agent sits out odds above its budget, and with no marks the schedule takes a slot to cost one request, so it never lowers them enough. `coverage` doesn't say so | Fixed in 84c5091e, which caps the odds at the budget. The last run then pulsed that service within its 0.5%, and proved its caller to depend on it |
 | **An exemption that fits no program was accepted in silence.** `{unit: postgresql, holds: exempt}` missed `postgresql@15-main`, which a later rule then allowed to be held | `catalog apply` now refuses it without `--ahead` |
 | **An adopted caller's first seconds stay listed as a second flow,** from its unit, even once the call is proved. If another service then takes the callee's port, that flow is listed as going to the new one | Open |
-| **Gains read low.** One of 15 intervals missed: 0 to 0.95, where the truth is 1. Another true gain of 1 was estimated at 0.33. Seven upper bounds were between 17 and 1,021. In the last run 2 of 10 missed, both ending at 0.94 where the truth is 1. That is more than the promised 1 in 20 | Open, and stated in [the manual](../docs/internals/pulses.md) |
+| **Gains read low.** One of 15 intervals missed: 0 to 0.95, where the truth is 1. Another true gain of 1 was estimated at 0.33. Seven upper bounds were between 17 and 1,021. In the last run 2 of 10 missed, both ending at 0.94 where the truth is 1. That is more than the promised 1 in 20 | Open, and stated in the manual |
 | **Starved controllers hand the lead round.** When all three were short of CPU, each gave way in turn because "its links to the others are slow". That was the recovery of over a minute, and one of 39 s | [Fixed](bugs/starved-controllers-pass-the-lead.md) |
 
 ## The upgrade

@@ -1,7 +1,7 @@
 # Taking pulses from the simulator to the cluster
 
 Pulses ran only in the simulator, which joined all hosts' logs and sums in one object, in step, with every request at hand. A cluster has none of that: reports come by host, from several detectors,
-seconds or minutes apart, and again after a failure. [The manual](../docs/internals/pulses-in-the-cluster.md) describes the result. This file has the choices and the measurements.
+seconds or minutes apart, and again after a failure. The manual describes the result. This file has the choices and the measurements.
 Every figure is one run, on four cores of a machine whose load average was between 60 and 870.
 
 ## Who sums the latencies

@@ -14,7 +14,7 @@ Meshes are from `ripplemesh generate`, in which 85% of links are pooled, and are
 | `owners` | 120, 45, 30,000, 90811 to 90813 | 15 minutes | 88.3 / 62.0% | 10.5% |
 | `owners` | the same | 1 hour | 88.6 / 71.4% | 16.2% |
 
-The figures sum the three seeds. After an hour, services with a process of their own have 99.3 / 79.1%, or 99.3 / 77.8% if [pulses](../docs/internals/pulses.md) share the budget. Those that share a process have none, and nor do hosts with the `requests` or `connections` sensor,
+The figures sum the three seeds. After an hour, services with a process of their own have 99.3 / 79.1%, or 99.3 / 77.8% if pulses share the budget. Those that share a process have none, and nor do hosts with the `requests` or `connections` sensor,
 since only the kernel names a caller. Their calls are listed as seen.
 [The method](../docs/method.md#what-it-cant-prove) says which calls can't be proved. A passive list by owner (`--method owners`) has 98% of all calls, with no evidence and no `waits`. Ripplemap shows that list as seen calls.
 

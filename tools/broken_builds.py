@@ -349,12 +349,6 @@ FLAWS = {
         ),
         outside="false_rate_changed",
     ),
-    "pulses-run-ahead": flaw(
-        "A4",
-        "beyond 1 in 50",
-        ("src/engine/budget/slot.h", " || !CreditCovers(*credit, hold->cost.requests)", ""),
-        outside="false_rate_changed",
-    ),
     "outages-uncounted": flaw(
         "X1",
         "did not count",

@@ -13,7 +13,7 @@ class Random {
  public:
   using result_type = uint64_t;
   // What a stream that comes straight from the seed is for.
-  enum class Purpose : uint64_t { kSignal, kClient, kTicks, kInjector, kPulses, kTimers };
+  enum class Purpose : uint64_t { kSignal, kClient, kTicks, kInjector, kTimers = 5 };
 
   Random() = default;
   explicit Random(uint64_t state) : state_(state) {}

@@ -96,7 +96,7 @@ class WireAudit {
   // servers' end sees a held request twice, and so its count of retransmissions is void.
   void AddFromWire(const Segment& segment);
   // Packets that the host sent through some device that is not on their route. Cut copies go ahead of each
-  // held one. A packet that ends the hold early comes through several times. In a pulse, requests of other
+  // held one. A packet that ends the hold early comes through several times. Under 0.5.0, requests of other
   // connections may leave the same device right behind a held one, and are held too.
   void AddDetour(const Segment& segment);
 

@@ -48,7 +48,6 @@ Json ClusterWatch::Figures() {
                   {"publishing", publishing_.Figures()},
                   {"report_delays", report_delays_.Figures()},
                   {"state_mib", state_bytes_ / kMebibyte}};
-  figures["shed_pulse_spans"] = testbed_.MetricsOf("controller")["ripplemap_shed_pulse_spans_total"];
   Testbed::Usage all;
   for (const auto& [role, usage] : testbed_.UsageByRole()) {
     const double cpu_seconds = usage.cpu_seconds - before_.at(role).cpu_seconds;

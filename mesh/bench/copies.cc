@@ -9,7 +9,6 @@
 #include "engine/span/channel_key.h"
 #include "engine/span/claim_key.h"
 #include "mesh/model/mesh_catalog.h"
-#include "proto/pulse.pb.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -38,7 +37,7 @@ class Renumbering {
       relay.set_server(HostIn(CopyCalled(relay.service()), relay.server()));
       relay.set_service(Moved(relay.service(), false));
     }
-    if (report.has_pulses()) Apply(*report.mutable_pulses());
+    if (report.has_calls()) Apply(*report.mutable_calls());
     if (report.has_health()) {
       for (pb::EdgeCounts& edge : *report.mutable_health()->mutable_edges()) {
         edge.set_caller(Moved(edge.caller(), true));
@@ -86,25 +85,20 @@ class Renumbering {
     for (ServiceId& service : *flow.mutable_owner()->mutable_services()) service = Moved(service, true);
   }
 
-  // Each copy of a service has the same coins, so a callee in another copy explains the same sums.
-  void Apply(pb::HostPulses& pulses) const {
-    for (pb::HostPulses::Calls& calls : *pulses.mutable_calls()) {
+  void Apply(pb::HostCalls& told) const {
+    for (pb::HostCalls::Calls& calls : *told.mutable_calls()) {
       for (ServiceId& caller : *calls.mutable_callers()) caller = Moved(caller, true);
       for (ServiceId& callee : *calls.mutable_callees()) callee = Moved(callee, false);
     }
-    for (pb::HostPulses::Clients& clients : *pulses.mutable_clients()) {
-      for (HostId& host : *clients.mutable_hosts()) host = HostIn(CopyCalling(clients.service()), host);
-      clients.set_service(Moved(clients.service(), true));
-    }
-    for (pb::HostPulses::Instance& instance : *pulses.mutable_instances()) {
+    for (pb::HostCalls::Instance& instance : *told.mutable_instances()) {
+      const uint32_t calling = CopyCalling(instance.service());
+      for (HostId& host : *instance.mutable_clients()) host = HostIn(calling, host);
+      for (pb::HostCalls::Sample& sample : *instance.mutable_samples()) {
+        sample.set_client(HostIn(calling, sample.client()));
+        for (pb::HostCalls::Sample::Calls& calls : *sample.mutable_calls())
+          calls.set_callee(Moved(calls.callee(), false));
+      }
       instance.set_service(Moved(instance.service(), true));
-      pb::PackedSums sums;
-      if (instance.sums().empty() || !sums.ParseFromString(instance.sums())) continue;
-      auto& streams = *sums.mutable_streams();
-      for (pb::PackedSums::Stream& stream : streams) stream.set_callee(Moved(stream.callee(), false));
-      std::sort(streams.pointer_begin(), streams.pointer_end(),
-                [](const auto* a, const auto* b) { return a->callee() < b->callee(); });
-      sums.SerializeToString(instance.mutable_sums());
     }
   }
 

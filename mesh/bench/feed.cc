@@ -37,7 +37,7 @@ uint64_t Digest(const ChannelRecord& channel, uint64_t owner) {
 }
 
 SpanFeed Count(const Batch& host) {
-  SpanFeed counts = {.trials = host.replies.size(), .pulse_bytes = host.pulses.size()};
+  SpanFeed counts = {.trials = host.replies.size()};
   for (const FlowRecord& flow : host.flows) {
     counts.trials += flow.coin.flipped();
     counts.connections += flow.direction != Direction::kOutbound;
@@ -75,14 +75,7 @@ std::vector<SpanFeed::Part> CutIntoBatches(HostId host, Batch whole) {
   for (const ReplyRecord& reply : whole.replies) writer.Add(reply);
   for (ChannelRecord& channel : whole.channels) writer.Add(std::move(channel));
   for (const CensusRecord& entry : whole.census) writer.Add(entry);
-  pb::HostPulses pulses;
-  pulses.ParseFromString(whole.pulses);
-  for (pb::HostPulses::Instance& instance : std::exchange(*pulses.mutable_instances(), {})) {
-    pb::HostPulses part;
-    *part.add_instances() = std::move(instance);
-    writer.AddPulses(part.SerializeAsString());
-  }
-  if (!whole.pulses.empty()) writer.AddPulses(pulses.SerializeAsString());
+  if (!whole.notes.empty()) writer.AddNotes(whole.notes);
   writer.Close({});
   parts.back().sealed = true;
   return parts;
@@ -126,7 +119,6 @@ SpanFeed EncodeFeed(std::vector<Batch> hosts) {
       feed.bytes += part.bytes;
     }
     feed.trials += host.trials;
-    feed.pulse_bytes += host.pulse_bytes;
     feed.connections += host.connections;
     feed.requests += host.requests;
     std::ranges::move(host.parts, std::back_inserter(feed.parts));
@@ -136,8 +128,8 @@ SpanFeed EncodeFeed(std::vector<Batch> hosts) {
 }
 
 void WriteFeed(const SpanFeed& feed, std::ostream& file) {
-  file << fmt::format("{} {} {} {} {} {} {} {}\n", feed.parts.size(), feed.digests.size(), feed.records,
-                      feed.trials, feed.connections, feed.requests, feed.bytes, feed.pulse_bytes);
+  file << fmt::format("{} {} {} {} {} {} {}\n", feed.parts.size(), feed.digests.size(), feed.records,
+                      feed.trials, feed.connections, feed.requests, feed.bytes);
   for (const SpanFeed::Part& part : feed.parts) {
     const std::string batch = AssembleBatch({.piece = {.host = "any"}, .sensor = part.sensor}, part.records);
     file << fmt::format("{} {} {} {:d} {}\n", part.due, part.host, part.index, part.sealed, batch.size())
@@ -148,8 +140,7 @@ void WriteFeed(const SpanFeed& feed, std::ostream& file) {
 SpanFeed ReadFeed(std::istream& file, size_t hosts) {
   SpanFeed feed{.digests = std::vector<uint64_t>(hosts)};
   size_t parts = 0;
-  file >> parts >> hosts >> feed.records >> feed.trials >> feed.connections >> feed.requests >> feed.bytes >>
-      feed.pulse_bytes;
+  file >> parts >> hosts >> feed.records >> feed.trials >> feed.connections >> feed.requests >> feed.bytes;
   if (!file || hosts != feed.digests.size()) throw Error("the saved feed is too short, or of another mesh");
   while (feed.parts.size() < parts) {
     SpanFeed::Part& part = feed.parts.emplace_back();

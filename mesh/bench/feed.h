@@ -30,7 +30,6 @@ struct SpanFeed {
   uint64_t connections = 0;
   uint64_t requests = 0;
   uint64_t bytes = 0;
-  uint64_t pulse_bytes = 0;  // those of them that are logs and sums
 };
 
 // One sum over the batch's records, whatever their order, however they were cut into batches, and whichever

@@ -57,7 +57,7 @@ void Analyze(const Catalog& catalog, const std::vector<Batch>& hosts, EngineMeth
 
 // As in a cluster, a span's plans first apply to the span after the next.
 std::deque<SpanFeed> SimulateBeforehand(Traffic& traffic, int seconds) {
-  EngineMethod engine(std::make_shared<const Catalog>(traffic.catalog().data()), {.pulse_secret = {{1, 0}}});
+  EngineMethod engine(std::make_shared<const Catalog>(traffic.catalog().data()), {});
   std::deque<SpanFeed> feeds;
   sim::SealedSpan next = traffic.NextSpan();
   while (SpanStart(std::ssize(feeds)) < seconds * kSecond) {
@@ -70,9 +70,8 @@ std::deque<SpanFeed> SimulateBeforehand(Traffic& traffic, int seconds) {
     });
     next = traffic.NextSpan();
     for (const pb::HostPlan& plan : round.get().plans) traffic.Apply(plan);
-    fmt::print(stderr, "{:4} s simulated: a span has {:.1f} MB, with {:.1f} for pulses\n",
-               Seconds(SpanStart(std::ssize(feeds))), feeds.back().bytes / 1e6,
-               feeds.back().pulse_bytes / 1e6);
+    fmt::print(stderr, "{:4} s simulated: a span has {:.1f} MB\n", Seconds(SpanStart(std::ssize(feeds))),
+               feeds.back().bytes / 1e6);
   }
   return feeds;
 }

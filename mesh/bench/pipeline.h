@@ -9,7 +9,7 @@
 namespace ripplemesh::bench {
 
 struct PipelineOptions {
-  Traffic::Options traffic = {.pulses = true};
+  Traffic::Options traffic = {.ships = true};
   Testbed::Options cluster = {.roles = {"etcd", "collector", "detector", "controller"}};
   int seconds = 60;
   int cores = 0;      // see Cores

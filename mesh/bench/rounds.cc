@@ -21,7 +21,6 @@
 #include "questions/source/packing.h"
 #include "roles/controller/shard/pieces.h"
 #include "roles/detector/divide_report.h"
-#include "roles/detector/sums_courier.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -37,8 +36,7 @@ constexpr SpanId kLastSpans = 4;
 // The engine, with every span's reports kept.
 class ReportKeeper final : public Method {
  public:
-  explicit ReportKeeper(const pb::Catalog& catalog)
-      : engine_(std::make_shared<const Catalog>(catalog), {.pulse_secret = {{1, 0}}}) {}
+  explicit ReportKeeper(const pb::Catalog& catalog) : engine_(std::make_shared<const Catalog>(catalog), {}) {}
 
   void Analyze(HostSpan span) override { engine_.Analyze(std::move(span)); }
   RoundResult Round(Micros now) override {
@@ -46,8 +44,6 @@ class ReportKeeper final : public Method {
     for (const pb::HostReport& report : engine_.Reports()) AddPiece(report.SerializeAsString(), span);
     return engine_.Round(now);
   }
-
-  bool pulses() const override { return true; }
 
   std::vector<SpanReports> spans;
 
@@ -97,8 +93,7 @@ SpanId PlaceOf(SpanId span, SpanId simulated) {
 // One host's report of one span.
 struct Prepared {
   std::vector<pb::DividedReport> by_copy;
-  pb::HostReport
-      dated;  // the rest: its relays, which name spans, and its sums, which are too large to copy ahead
+  pb::HostReport dated;  // the rest: its relays, which name spans
 };
 
 // Messages that follow each other parse as one, in which the later span counts.
@@ -138,14 +133,12 @@ class RoundsRun {
     const SpanId first = SpanOf(SystemClock().Now());
     for (SpanId i = 0; i < count + kLastSpans; ++i) {
       std::vector<pb::SyncRequest> requests;
-      std::vector<pb::HostReport> sums(catalog_.host_count());
-      if (i < count) requests = RequestsFor(prepared[PlaceOf(i, std::ssize(spans))], first + i, sums);
+      if (i < count) requests = RequestsFor(prepared[PlaceOf(i, std::ssize(spans))], first + i);
       while (SystemClock().Now() < SpanStart(first + i + 1) + kSealGrace + kSealSpread) {
         Sync({});
         watch.Look();
         Pause();
       }
-      for (pb::HostReport& report : sums) post_.Collect(report);
       for (pb::SyncRequest& request : requests) HandIn(request);
       watch.Look();
     }
@@ -168,19 +161,13 @@ class RoundsRun {
       pb::HostReport& dated = all[i].dated;
       dated.set_host(report.host());
       dated.mutable_relays()->Swap(report.mutable_relays());
-      // The sums come after the logs.
-      auto& instances = *report.mutable_pulses()->mutable_instances();
-      while (!instances.empty() && instances.rbegin()->log().empty())
-        dated.mutable_pulses()->mutable_instances()->AddAllocated(instances.ReleaseLast());
       for (uint32_t copy = 0; copy < copies_.count(); ++copy)
         all[i].by_copy.push_back(detector::DivideReport(copies_.ReportIn(copy, report), shards_));
     });
     return all;
   }
 
-  // It is called ahead of time, so it leaves the sums by host, for the post to collect with the requests.
-  std::vector<pb::SyncRequest> RequestsFor(const std::vector<Prepared>& reports, SpanId span,
-                                           std::vector<pb::HostReport>& sums) const {
+  std::vector<pb::SyncRequest> RequestsFor(const std::vector<Prepared>& reports, SpanId span) const {
     std::vector<pb::SyncRequest> requests(copies_.count());
     for (uint32_t copy = 0; copy < copies_.count(); ++copy) {
       for (const Prepared& report : reports) {
@@ -190,10 +177,6 @@ class RoundsRun {
           relay.set_span(span);
         }
         dated.set_span(span);
-        pb::HostReport& apart = sums.at(dated.host());
-        apart.set_host(dated.host());
-        apart.set_span(span);
-        apart.set_allocated_pulses(dated.release_pulses());
         *requests[copy].add_reports() = Joined(report.by_copy[copy], detector::DivideReport(dated, shards_));
       }
     }
@@ -222,7 +205,6 @@ class RoundsRun {
     });
     if (term_ != 0 && reply.term() != term_) throw Error("the leader has changed");
     term_ = reply.term();
-    post_.Follow(reply);
     shards_ = reply.shards();
     briefing_serial_ = reply.briefing_serial();
     return reply;
@@ -239,7 +221,6 @@ class RoundsRun {
     const auto map = control_->GetMap(kNewestVersion);
     figures["edges"] = map->edges_size();
     figures["depends_edges"] = std::ranges::count(map->edges(), "depends", &pb::Edge::kind);
-    figures["lost_deliveries_of_sums"] = lost_deliveries_.load();
     figures["read_map_s"] = static_cast<double>(SystemClock().Steady() - start) / kSecond;
     fmt::print(stderr, "{}\n", figures.dump());
     return figures;
@@ -254,13 +235,6 @@ class RoundsRun {
   uint64_t term_ = 0;
   uint32_t shards_ = 1;
   uint64_t briefing_serial_ = 0;
-  detector::SumsPost post_{SystemClock()};
-  detector::SumsCourier courier_{testbed_.client_config().controllers(),
-                                 testbed_.Issue({Role::kDetector, "bench"})};
-  std::atomic<int> lost_deliveries_ = 0;
-  Repeater sums_thread_{kSyncPause, [this](const std::stop_token&) {
-                          lost_deliveries_ += courier_.Deliver(post_.Take()).empty() ? 0 : 1;
-                        }};
 };
 
 }  // namespace

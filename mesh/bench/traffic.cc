@@ -68,17 +68,16 @@ Traffic::Traffic(const Options& options)
       mesh_(options.Generate()),
       catalog_(MeshCatalog(mesh_)),
       network_(mesh_, {.seed = options.seed,
-                       .pulses = options.pulses,
                        .realism = sim::Realism::None(),  // a benchmark's load must not come and go
                        .threads = SimulatorThreads(),
                        .regions = sim::ChooseRegions(mesh_, SimulatorThreads())}),
-      shippers_(options.pulses ? catalog_.host_count() : 0) {}
+      shippers_(options.ships ? catalog_.host_count() : 0) {}
 
 Traffic::Traffic(Mesh mesh, const sim::Portion& portion, double connections_per_request, uint64_t seed)
     : mesh_(std::move(mesh)),
       catalog_(MeshCatalog(mesh_)),
       portion_(&portion),
-      network_(mesh_, {.seed = seed, .pulses = true, .portion = &portion}),
+      network_(mesh_, {.seed = seed, .portion = &portion}),
       connections_per_request_(connections_per_request),
       shippers_(catalog_.host_count()) {}
 
@@ -114,10 +113,10 @@ sim::SealedSpan Traffic::NextSpan() {
 void Traffic::Ship(HostId host, Batch& batch) {
   const BatchHeader& header = batch.header;
   if (header.sensor == Sensor::kConnections) return;
-  const Shipper::Summing summing =
+  const Shipper::Timing timing =
       shippers_[host].Ship(header.piece.span, header.sensor, batch.owners, batch.channels,
                            has_shipped_ ? kWholeSpan : kWholeSpan - 1);
-  for (const std::string& part : summing()) batch.pulses += part;
+  batch.notes += timing();
   for (ChannelRecord& record : batch.channels) {
     record.requests.shrink_to_fit();
     record.replies.shrink_to_fit();

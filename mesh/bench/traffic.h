@@ -26,14 +26,14 @@ class Traffic {
     ripplemap::Sensor sensor = ripplemap::Sensor::kOwners;
     std::optional<uint32_t> channel_limit;  // in place of the plans' own
     uint64_t seed = 1;
-    bool pulses = false;  // agents follow orders to pulse, and sum and ship as their plans say
+    bool ships = false;  // agents time and thin their records as their plans say
 
     Mesh Generate() const;
   };
 
   explicit Traffic(const Options& options);
-  // Only the records of the portion's hosts, with pulses, simulated on one thread. The portion must outlive
-  // it.
+  // Only the records of the portion's hosts, as their agents ship them, simulated on one thread. The portion
+  // must outlive it.
   Traffic(Mesh mesh, const sim::Portion& portion, double connections_per_request, uint64_t seed);
 
   const Mesh& mesh() const { return mesh_; }
@@ -59,7 +59,7 @@ class Traffic {
   const sim::Portion* portion_ = nullptr;
   sim::Network network_;
   std::optional<double> connections_per_request_;
-  std::vector<ripplemap::Shipper> shippers_;  // by host, if there are pulses
+  std::vector<ripplemap::Shipper> shippers_;  // by host, with Options::ships
   bool has_shipped_ = false;
   std::mutex mutex_;
   std::vector<ripplemap::pb::HostPlan> new_plans_;  // for them, under the mutex

@@ -25,7 +25,7 @@ void CountSecondSpan(Traffic& traffic, Counts& counts) {
 }
 
 TEST(Portions, TogetherGiveEachHostTheTrafficThatItHasInTheWholeMesh) {
-  Traffic whole({.services = 80, .hosts = 30, .requests_per_s = 2e4, .seed = 3, .pulses = true});
+  Traffic whole({.services = 80, .hosts = 30, .requests_per_s = 2e4, .seed = 3, .ships = true});
   Counts expected;
   CountSecondSpan(whole, expected);
 

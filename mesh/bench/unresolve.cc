@@ -184,18 +184,16 @@ void Unresolver::AddChannel(const HostSpan& span, const Channel& channel, Record
     }
   }
 
-  std::vector<Trial> trials = channel.trials;
-  for (const Trial& held : channel.pulsed) trials.emplace_back(held).coin.odds = kOddsOfPulse;
-  std::ranges::stable_sort(trials, {}, &Trial::at);
   if (only_connections) {
     absl::flat_hash_map<std::pair<Micros, uint16_t>, Coin> coins;
-    for (const Trial& trial : trials) coins[{SpanStart(span.span) + trial.at, trial.name}] = trial.coin;
+    for (const Trial& trial : channel.trials)
+      coins[{SpanStart(span.span) + trial.at, trial.name}] = trial.coin;
     for (FlowRecord& flow : std::span(records.own.flows).subspan(first_flow)) {
       if (const auto coin = coins.find({flow.start, flow.ends.client_port}); coin != coins.end())
         flow.coin = coin->second;
     }
   } else {
-    for (const Trial& trial : trials) {
+    for (const Trial& trial : channel.trials) {
       const Message* moved = Follow(original, places, trial);
       parts[moved == nullptr ? 0 : moved->peer].trials.push_back(
           {.at = trial.at, .name = moved == nullptr ? trial.name : moved->name, .coin = trial.coin});
@@ -237,7 +235,7 @@ Unresolver::Records Unresolver::Unresolve(const HostSpan& span) const {
   Records records = {
       .own = {.header = {.piece = {span.span, catalog_.host(span.host).name()}, .sensor = span.sensor},
               .owners = OwnersOf(span),
-              .pulses = span.pulses}};
+              .notes = span.notes}};
   for (const Channel& channel : span.channels) AddChannel(span, channel, records);
   for (const OtherTraffic& other : span.other) {
     if (other.kind == OtherTraffic::Kind::kOutside) continue;

@@ -24,7 +24,6 @@ struct ReplayOptions {
   std::string map;
   std::string records;
   std::string out;
-  bool agents_sums = false;
 };
 
 using HostBatches = std::map<std::pair<uint64_t, uint32_t>, std::string>;  // by boot and index
@@ -62,14 +61,6 @@ std::vector<Batch> Decode(const HostBatches& encoded) {
   return batches;
 }
 
-// Without the names that the agent used, the analyzer sums the messages itself.
-void DisownSums(ripplemap::HostSpan& span) {
-  ripplemap::pb::HostPulses pulses;
-  pulses.ParseFromString(span.pulses);
-  pulses.clear_recording();
-  span.pulses = pulses.SerializeAsString();
-}
-
 void Replay(const ReplayOptions& options) {
   const auto catalog =
       std::make_shared<const ripplemap::Catalog>(ripplemap::ReadMapFile(options.map).catalog());
@@ -86,7 +77,6 @@ void Replay(const ReplayOptions& options) {
       const std::vector<Batch> batches = Decode(encoded);
       if (host == ripplemap::kNoHost || batches.empty()) continue;
       complete.push_back(ResolveHostSpan(*catalog, host, span, batches));
-      if (!options.agents_sums) DisownSums(complete.back());
       for (const Batch& batch : batches)
         ResolveReplies(*catalog, host, span, batch.header.sensor, batch.replies, reply_trials);
     }
@@ -120,8 +110,6 @@ void AddReplayCommand(CLI::App& app) {
       ->required()
       ->check(CLI::ExistingDirectory);
   command->add_option("--out", options->out, "Write the map that they give to this file");
-  command->add_flag("--agents-sums", options->agents_sums,
-                    "Keep the sums that agents made, in place of summing the stored messages again");
   command->callback([options] { Replay(*options); });
 }
 

@@ -29,7 +29,6 @@ struct Arguments {
   std::vector<uint32_t> snapshots;
   std::string method = "ripplemap";
   std::string sensor;
-  bool no_pulses = false;
   ripplemap::MapperOptions mapper;
   baselines::BaselineOptions baseline;
   sim::TrafficOptions traffic{.threads = static_cast<unsigned>(tbb::info::default_concurrency())};
@@ -39,9 +38,7 @@ std::unique_ptr<Method> MakeMethod(const Mesh& mesh, const Arguments& arguments)
   if (arguments.method != "ripplemap") {
     return baselines::MakeBaselineMethod(arguments.method, mesh, arguments.baseline);
   }
-  ripplemap::MapperOptions options = arguments.mapper;
-  if (!arguments.no_pulses) options.pulse_secret = {arguments.traffic.seed, 0};
-  return std::make_unique<EngineMethod>(MeshSource(mesh), options);
+  return std::make_unique<EngineMethod>(MeshSource(mesh), arguments.mapper);
 }
 
 void RunSimulation(const Arguments& arguments) {
@@ -88,9 +85,6 @@ void AddSimulateCommand(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_flag("--placebo", arguments->traffic.placebo, "Log marks, but secretly hold nothing");
-  command->add_flag("--no-pulses", arguments->no_pulses, "Test only calls");
-  command->add_flag("--skewed-slots", arguments->traffic.skewed_slots,
-                    "Give each host's slots the offset of its records' clock");
   AddSensorOption(*command, arguments->sensor);
   AddCloudOptions(*command, arguments->traffic.physics);
   AddRealismOptions(*command, arguments->traffic.realism);

@@ -155,7 +155,7 @@ TEST(DelayLineTest, AnyOtherPacketEndsAnOverdueHold) {
 TEST(KnownIssue, AHeldDatagramIsLostIfItsQueueIsDeleted) {
   LateTimer late;
   late.TakeDatagrams();
-  ShellIn(kServer, "for lane in $(seq 0 15); do tc qdisc del dev rmap-line$lane root; done");
+  ShellIn(kServer, "for lane in $(seq 0 7); do tc qdisc del dev rmap-line$lane root; done");
   LateTimer::SendDatagram(Rig::kPort + 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late.TakeDatagrams(), 1U), "TakeDatagrams");
 }
@@ -170,7 +170,7 @@ TEST(DelayLineTest, AnOverrunIsCountedOnceAndWithoutItsEvent) {
 
 TEST(DelayLineTest, AHeldPacketThatNeverComesBackIsAnOverrun) {
   LateTimer late;
-  ShellIn(kServer, "for lane in $(seq 0 15); do tc qdisc del dev rmap-line$lane root; done");
+  ShellIn(kServer, "for lane in $(seq 0 7); do tc qdisc del dev rmap-line$lane root; done");
   VisitNode(kServer, [&] { late.path().programs().SendProbe(); });
   EXPECT_FALSE(late.HasReleased());
   EXPECT_EQ(late.path().Overruns(), 1U);

@@ -118,7 +118,7 @@ TEST_F(PacketTest, EachOverrunIsCounted) {
 
 TEST_F(PacketTest, ALineThatIsDownLosesNoPacket) {
   AllowHolds(kEven, 0);
-  ShellIn(TestNetwork::kServer, "for lane in $(seq 0 15); do ip link set rmap-line$lane down; done");
+  ShellIn(TestNetwork::kServer, "for lane in $(seq 0 7); do ip link set rmap-line$lane down; done");
   HeldRequest();  // redirected, but straight back to its interface
   EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
 }

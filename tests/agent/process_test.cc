@@ -394,15 +394,6 @@ TEST(AgentProcessTest, KeepsItsPromisesOnTheWireThroughFaults) {
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
 }
 
-TEST(AgentProcessTest, PulsesKeepEveryPromiseThroughKillsFreezesAndRestarts) {
-  for (const bool keep_alive : {true, false}) {
-    const FaultAuditResult result =
-        RunFaultAudit({.faults = 10, .cpus = 1, .keep_alive = keep_alive, .pulses = true});
-    EXPECT_TRUE(result.Passed()) << keep_alive << '\n' << result.ToString();
-    EXPECT_GT(std::ranges::count(result.wire.holds, false, &ripplemesh::WireHold::reply), 10);
-  }
-}
-
 // One request a connection. On one that stays open, Linux resends the tail of a reply to such a client even
 // when nothing is held, so a retransmission there would prove nothing.
 TEST(AgentProcessTest, HoldsDrawNoRetransmissionFromClientsThatWaitForACpu) {

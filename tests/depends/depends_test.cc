@@ -1,4 +1,4 @@
-// Pulses on a whole cluster, with real processes and agents.
+// `depends` on a whole cluster, with real processes and agents.
 #include <gmock/gmock.h>
 
 #include <set>
@@ -15,7 +15,7 @@ namespace {
 
 constexpr double kPatienceSeconds = 600;
 
-class Pulses : public testing::Test {
+class Depends : public testing::Test {
  protected:
   void Start() {
     EnterLab(folder_.path());
@@ -54,13 +54,13 @@ class Pulses : public testing::Test {
   std::unique_ptr<MapWatcher> watcher_;
 };
 
-TEST_F(Pulses, ProveAChainButNoCallThatIsNotWaitedFor) {
+TEST_F(Depends, ProveAChainButNoCallThatIsNotWaitedFor) {
   Start();
   ExpectTheChain();
 }
 
 // The chain is usually proved within this time.
-TEST_F(Pulses, ProveNothingIfNothingIsReallyHeld) {
+TEST_F(Depends, ProveNothingIfNothingIsReallyHeld) {
   constexpr double kSeconds = 100;
   Start();
   live_->NeutralizeInjectors();
@@ -71,7 +71,7 @@ TEST_F(Pulses, ProveNothingIfNothingIsReallyHeld) {
 }
 
 // The first proved call comes while the tests of `depends` are open.
-TEST_F(Pulses, GoOnWhenADetectorAndTheLeaderAreKilled) {
+TEST_F(Depends, GoOnWhenADetectorAndTheLeaderAreKilled) {
   Start();
   bool killed = false;
   ExpectTheChain([&] {

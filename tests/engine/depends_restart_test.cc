@@ -15,7 +15,7 @@ class MeddledMethod : public ShardedMethod {
  public:
   using Meddle = std::function<void(int round, ShardedMethod&)>;
   MeddledMethod(const Mesh& mesh, Meddle meddle)
-      : ShardedMethod(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), 2, 1),
+      : ShardedMethod(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), 2),
         meddle_(std::move(meddle)) {}
 
   ripplemap::RoundResult Round(ripplemap::Micros now) override {

@@ -1,4 +1,4 @@
-// Pulses in the closed loop, on scenes that were written to fool them.
+// `depends` in the closed loop, on scenes that were written to fool it.
 #include "tests/engine/closed_loop.h"
 
 #include "mesh/truth/snapshot.h"
@@ -11,9 +11,8 @@ using testing::Contains;
 using testing::IsEmpty;
 using testing::Not;
 
-Outcome Pulse(const Mesh& mesh, double seconds, sim::TrafficOptions traffic = {}, uint32_t shards = 1) {
-  traffic.skewed_slots = true;
-  ShardedMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), shards, traffic.seed);
+Outcome MapInShards(const Mesh& mesh, double seconds, sim::TrafficOptions traffic = {}, uint32_t shards = 1) {
+  ShardedMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), shards);
   return MapTruthfully(mesh, method, seconds, traffic);
 }
 
@@ -36,7 +35,7 @@ class Deceptive : public testing::TestWithParam<const char*> {};
 // Each scene also has a true pair, so doubting everything doesn't pass.
 TEST_P(Deceptive, GivesNoFalseClaim) {
   const Mesh mesh = Load(std::string("meshes/pulse-") + GetParam() + ".json");
-  const Outcome outcome = Pulse(mesh, 30 * kMinute);
+  const Outcome outcome = MapInShards(mesh, 30 * kMinute);
   EXPECT_GE(outcome.score.gains.Recall(0).value(), 0.4);
 }
 
@@ -52,9 +51,9 @@ class DeceptiveAnywhere : public testing::TestWithParam<const char*> {};
 // Some scenes need uneven round trips.
 TEST_P(DeceptiveAnywhere, GivesNoFalseClaim) {
   const Mesh mesh = Load(std::string("meshes/pulse-") + GetParam() + ".json");
-  EXPECT_THAT(Pulse(WithSensor(mesh, ripplemap::Sensor::kRequests), 30 * kMinute).Edges("depends"),
+  EXPECT_THAT(MapInShards(WithSensor(mesh, ripplemap::Sensor::kRequests), 30 * kMinute).Edges("depends"),
               Not(IsEmpty()));
-  EXPECT_THAT(Pulse(mesh, 30 * kMinute, {.physics = {.cloud = true}}).Edges("depends"), Not(IsEmpty()));
+  EXPECT_THAT(MapInShards(mesh, 30 * kMinute, {.physics = {.cloud = true}}).Edges("depends"), Not(IsEmpty()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Depends, DeceptiveAnywhere,
@@ -62,14 +61,14 @@ INSTANTIATE_TEST_SUITE_P(Depends, DeceptiveAnywhere,
                                          "traps-flows"));
 
 TEST(Depends, IsNotClaimedOfAJobThatGetsAheadInAQueue) {
-  EXPECT_GE(Pulse(Load("meshes/wait-traps.json"), 30 * kMinute).score.gains.Recall(0).value(), 0.5);
+  EXPECT_GE(MapInShards(Load("meshes/wait-traps.json"), 30 * kMinute).score.gains.Recall(0).value(), 0.5);
 }
 
 // The width is for hosts that don't stall. With stalls it depends on how long the seed makes them rest.
 TEST(Depends, ProvesAChainWithItsGains) {
   for (const bool stalls : {false, true}) {
     const Outcome outcome =
-        Pulse(Load("tests/engine/chain.json"), 30 * kMinute, {.realism = {.stalls = stalls}});
+        MapInShards(Load("tests/engine/chain.json"), 30 * kMinute, {.realism = {.stalls = stalls}});
     const GainScore& gains = outcome.score.gains;
     EXPECT_EQ(gains.indirect[0].whole, 3);
     EXPECT_EQ(gains.Recall(0).value(), 1);
@@ -79,13 +78,12 @@ TEST(Depends, ProvesAChainWithItsGains) {
   }
 }
 
-// Pulses would need hours to show through so slow a disk.
 TEST(Depends, FollowsHeldRepliesUpASlowChainAndAcrossShards) {
   Mesh mesh = Load("tests/engine/chain.json");
   mesh.services[3].endpoints[0].steps = {WorkStep{60, 0.8}};
   mesh.clients[0].rate = 6;
-  EXPECT_EQ(Pulse(mesh, 15 * kMinute, {}, 3).score.gains.Recall(0).value(), 1);
-  EXPECT_THAT(Pulse(mesh, 15 * kMinute, {.placebo = true}).Edges("depends"), IsEmpty());
+  EXPECT_EQ(MapInShards(mesh, 15 * kMinute, {}, 3).score.gains.Recall(0).value(), 1);
+  EXPECT_THAT(MapInShards(mesh, 15 * kMinute, {.placebo = true}).Edges("depends"), IsEmpty());
 }
 
 Mesh LoopWithHandshake(uint32_t turns) {
@@ -100,7 +98,7 @@ Mesh LoopWithHandshake(uint32_t turns) {
 // No connection lasts long enough to show that its second message is a request.
 TEST(Depends, IsOnlyRemarkedOnWhereClientsShakeHandsBeforeEachRequest) {
   for (const bool placebo : {false, true}) {
-    const Outcome outcome = Pulse(LoopWithHandshake(1), 5 * kMinute, {.placebo = placebo});
+    const Outcome outcome = MapInShards(LoopWithHandshake(1), 5 * kMinute, {.placebo = placebo});
     EXPECT_THAT(outcome.Edges("depends"), IsEmpty());
     EXPECT_TRUE(std::ranges::none_of(outcome.map.edges(), &pb::Edge::has_waits));
     EXPECT_EQ(std::ranges::count_if(outcome.map.edges(), &pb::Edge::delays_unshown_messages),
@@ -112,32 +110,31 @@ TEST(Depends, IsProvedBehindAHandshakeOnConnectionsThatAreKept) {
   Mesh mesh = LoopWithHandshake(1);
   std::get<CallsStep>(mesh.clients[0].steps[0]).calls[0].reuse = 1;
   for (uint64_t seed = 1; seed <= 4; ++seed) {
-    const Outcome outcome = Pulse(mesh, 5 * kMinute, {.seed = seed});
+    const Outcome outcome = MapInShards(mesh, 5 * kMinute, {.seed = seed});
     EXPECT_THAT(outcome.Edges("depends"), Not(IsEmpty())) << seed;
     EXPECT_TRUE(std::ranges::any_of(outcome.map.edges(), &pb::Edge::has_waits)) << seed;
     EXPECT_TRUE(std::ranges::none_of(outcome.map.edges(), &pb::Edge::delays_unshown_messages)) << seed;
   }
 }
 
-TEST(Depends, IsNeitherClaimedNorBoundedFromFlowRecords) {
+TEST(Depends, IsNotClaimedFromFlowRecords) {
   const Mesh mesh = WithSensor(Load("tests/engine/fading.json"), ripplemap::Sensor::kConnections);
-  const pb::Map map = Pulse(mesh, 30 * kMinute).map;
+  const pb::Map map = MapInShards(mesh, 30 * kMinute).map;
   EXPECT_THAT(map.edges(), IsEmpty());
-  EXPECT_THAT(map.gain_bounds(), IsEmpty());
   ASSERT_THAT(map.untested(), Not(IsEmpty()));
   EXPECT_THAT(map.untested(0).reason(), testing::HasSubstr("what it depends on is unknown"));
 }
 
 TEST(Depends, IsNotClaimedUnderAPlacebo) {
-  EXPECT_THAT(Pulse(Load("tests/engine/chain.json"), 30 * kMinute, {.placebo = true}).Edges("depends"),
+  EXPECT_THAT(MapInShards(Load("tests/engine/chain.json"), 30 * kMinute, {.placebo = true}).Edges("depends"),
               IsEmpty());
 }
 
 TEST(Depends, IsTheSameOnSeveralShardsAndThreads) {
   const Mesh mesh = Load("tests/engine/chain.json");
-  const Outcome alone = Pulse(mesh, 30 * kMinute);
-  EXPECT_EQ(Pulse(mesh, 30 * kMinute, {}, 3).Edges("depends"), alone.Edges("depends"));
-  const Outcome threaded = Pulse(mesh, 30 * kMinute, {.threads = 3});
+  const Outcome alone = MapInShards(mesh, 30 * kMinute);
+  EXPECT_EQ(MapInShards(mesh, 30 * kMinute, {}, 3).Edges("depends"), alone.Edges("depends"));
+  const Outcome threaded = MapInShards(mesh, 30 * kMinute, {.threads = 3});
   ASSERT_NE(Find(threaded, "front depends disk"), nullptr);
   EXPECT_EQ(Find(threaded, "front depends disk")->DebugString(),
             Find(alone, "front depends disk")->DebugString());
@@ -156,7 +153,7 @@ TEST(Depends, IsNotClaimedOfANeighboursCallWhereOwnersAreUnknown) {
   const Mesh mesh = WithSensor(OnlyScenes("meshes/pulse-traps-flows.json", {"neighbour-page"}),
                                ripplemap::Sensor::kRequests);
   for (uint64_t seed = 1; seed <= 12; ++seed)
-    EXPECT_THAT(Pulse(mesh, 15 * kMinute, {.seed = seed}).Edges("depends"),
+    EXPECT_THAT(MapInShards(mesh, 15 * kMinute, {.seed = seed}).Edges("depends"),
                 Not(Contains("neighbour-page-a depends neighbour-page-d")));
 }
 
@@ -173,34 +170,14 @@ void ExpectIntervalsToHold(const Mesh& mesh, const Outcome& outcome) {
 TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
   for (const std::string file : {"intervals", "gains"}) {
     Mesh mesh = WithSensor(Load("meshes/pulse-traps-" + file + ".json"), ripplemap::Sensor::kOwners);
-    const Outcome outcome = Pulse(mesh, 30 * kMinute);
+    const Outcome outcome = MapInShards(mesh, 30 * kMinute);
     ExpectIntervalsToHold(mesh, outcome);
     EXPECT_GE(outcome.score.gains.covered.whole, 15);
     // Each turn of a handshake may be a query, so its interval must be wide.
     EXPECT_LT(outcome.score.gains.median_width, 1.15);
     for (Service& service : mesh.services) service.handshake_turns = 0;
-    EXPECT_LT(Pulse(mesh, 30 * kMinute).score.gains.median_width, 1.1);
+    EXPECT_LT(MapInShards(mesh, 30 * kMinute).score.gains.median_width, 1.1);
   }
-}
-
-TEST(Depends, BoundsACallThatIsNotWaitedFor) {
-  Mesh mesh = Snapshot(Load("tests/engine/fading.json"), kAfterAllChanges);
-  std::get<CallsStep>(mesh.services[0].endpoints[0].steps.back()).calls.at(0).from_s = 0;
-  const Outcome outcome = Pulse(mesh, 60 * kMinute);
-  ASSERT_EQ(outcome.map.gain_bounds_size(), 1);
-  EXPECT_EQ(outcome.map.gain_bounds(0).to(), "audit");
-  EXPECT_LE(outcome.map.gain_bounds(0).gain_high(), 0.2);
-}
-
-TEST(Depends, BoundsNoPairWhoseSlowRequestsWait) {
-  const Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"slow-fifth"});
-  EXPECT_THAT(Pulse(mesh, 120 * kMinute).map.gain_bounds(), IsEmpty());
-}
-
-// The commit swallows every hold, though each request waits for the store.
-TEST(Depends, BoundsNoPairOfLoopsInStepWithACommit) {
-  const Mesh mesh = OnlyScenes("meshes/pulse-traps-traces.json", {"loop-writes"});
-  EXPECT_THAT(Pulse(mesh, 120 * kMinute).map.gain_bounds(), IsEmpty());
 }
 
 TEST(Depends, StaysWhileOnlySlowRequestsWait) {
@@ -214,16 +191,16 @@ TEST(Depends, StaysWhileOnlySlowRequestsWait) {
   Call& call = std::get<CallsStep>(mesh.clients.back().steps.at(0)).calls.at(0);
   call.endpoint = endpoints.size() - 1;
   call.until_s = 5 * kMinute;
-  EXPECT_THAT(Pulse(mesh, 21 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
+  EXPECT_THAT(MapInShards(mesh, 21 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
 }
 
 TEST(Depends, LendsItsProofToNoWaitAndStoresEachStep) {
   const Outcome outcome =
-      Pulse(OnlyScenes("meshes/pulse-traps-intervals.json", {"long-chain"}), 30 * kMinute);
+      MapInShards(OnlyScenes("meshes/pulse-traps-intervals.json", {"long-chain"}), 30 * kMinute);
   EXPECT_THAT(outcome.Edges("depends"), Contains("long-chain-a depends long-chain-x"));
   for (const auto& [experiment, test] : outcome.tests) EXPECT_THAT(test.rests_on(), IsEmpty());
 
-  const Outcome chain = Pulse(Load("tests/engine/chain.json"), 30 * kMinute);
+  const Outcome chain = MapInShards(Load("tests/engine/chain.json"), 30 * kMinute);
   ASSERT_NE(Find(chain, "front depends disk"), nullptr);
   const pb::TestRecord& test = chain.tests.at(Find(chain, "front depends disk")->experiment());
   EXPECT_EQ(test.through_size(), 2);
@@ -233,7 +210,7 @@ TEST(Depends, LendsItsProofToNoWaitAndStoresEachStep) {
 
 TEST(Depends, GoesADayAfterItsCallsHaveEnded) {
   const Mesh mesh = OnlyScenes("meshes/pulse-traps-changes.json", {"ends", "triples"});
-  const Outcome outcome = Pulse(mesh, 27 * 60 * kMinute);
+  const Outcome outcome = MapInShards(mesh, 27 * 60 * kMinute);
   EXPECT_THAT(outcome.Edges("depends"),
               testing::ElementsAre("ends-below-a depends ends-below-x", "triples-a depends triples-d"));
   EXPECT_EQ(std::ranges::count(outcome.map.removed(), "depends", &pb::Removal::kind), 3);
@@ -241,7 +218,7 @@ TEST(Depends, GoesADayAfterItsCallsHaveEnded) {
 }
 
 TEST(Depends, FollowsAChangingGainAndGoesByARecordedTest) {
-  const Outcome outcome = Pulse(Load("tests/engine/fading.json"), 20 * 60 * kMinute);
+  const Outcome outcome = MapInShards(Load("tests/engine/fading.json"), 20 * 60 * kMinute);
   const pb::Edge* halved = Find(outcome, "front depends store");
   ASSERT_NE(halved, nullptr);
   EXPECT_NEAR(halved->gain(), 1, 0.15);

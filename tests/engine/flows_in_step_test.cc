@@ -10,7 +10,7 @@ TEST(FlowRecords, GiveNoDependencyForACallThatNobodyAwaits) {
   for (Host& host : mesh.hosts) host.sensor = ripplemap::Sensor::kConnections;
   bool claimed = false;
   for (uint64_t seed = 1; seed <= 8 && !claimed; ++seed) {
-    ShardedMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), 1, 1);
+    ShardedMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), 1);
     sim::Simulate(mesh, method, {.seconds = 10 * kMinute, .traffic = {.seed = seed}},
                   [&](const sim::Publication& round) {
                     if (!round.map) return;

@@ -20,14 +20,14 @@ Mesh FrontThatCalls(const std::vector<std::vector<Call>>& steps) {
   return mesh;
 }
 
-Outcome MapWithPulses(const Mesh& mesh, double seconds) {
-  ShardedMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), 1, 1);
+Outcome MapOnOneShard(const Mesh& mesh, double seconds) {
+  ShardedMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), 1);
   return MapTruthfully(mesh, method, seconds, {});
 }
 
 // Empty if the map has no such edge.
 pb::Edge DependencyOn(const std::string& callee, const Mesh& mesh, double seconds) {
-  const Outcome outcome = MapWithPulses(mesh, seconds);
+  const Outcome outcome = MapOnOneShard(mesh, seconds);
   for (const pb::Edge& edge : outcome.map.edges()) {
     if (Describe(edge) == "front depends " + callee) return edge;
   }
@@ -46,7 +46,7 @@ Mesh FrontThatStopsWaiting() {
 TEST(Gains, AnEndedDependencyLeavesHoweverNoisyTheOtherCallsAre) {
   Mesh mesh = FrontThatStopsWaiting();
   const auto removals = [&] {
-    return std::ranges::count(MapWithPulses(mesh, 48 * kHour).map.removed(), "depends", &pb::Removal::kind);
+    return std::ranges::count(MapOnOneShard(mesh, 48 * kHour).map.removed(), "depends", &pb::Removal::kind);
   };
   EXPECT_EQ(removals(), 1) << "with steady times";
   mesh.services[kStore].endpoints[0].steps = {WorkStep{100, 1}};

@@ -14,8 +14,8 @@ namespace ripplemesh {
 // The engine with its mapper in shards, which are joined as the leading controller joins them.
 class ShardedMethod : public Method {
  public:
-  ShardedMethod(std::shared_ptr<const ripplemap::Catalog> catalog, uint32_t shards, uint64_t seed)
-      : catalog_(std::move(catalog)), seed_(seed), hosts_(catalog_->host_count()) {
+  ShardedMethod(std::shared_ptr<const ripplemap::Catalog> catalog, uint32_t shards)
+      : catalog_(std::move(catalog)), hosts_(catalog_->host_count()) {
     Restart(shards);
   }
 
@@ -25,8 +25,7 @@ class ShardedMethod : public Method {
     for (const Shard& shard : shards_) states.push_back(shard.mapper->Save());
     shards_ = std::vector<Shard>(count);
     for (uint32_t i = 0; i < count; ++i) {
-      const ripplemap::MapperOptions options{
-          .shard = i, .shards = count, .pulse_secret = {{seed_, starts_++}}};
+      const ripplemap::MapperOptions options{.shard = i, .shards = count};
       shards_[i].mapper = std::make_unique<ripplemap::Mapper>(catalog_, options);
       if (states.size() == count) {
         shards_[i].mapper->Restore(states[i]);
@@ -39,8 +38,6 @@ class ShardedMethod : public Method {
   void TellMappers(const std::shared_ptr<const ripplemap::Catalog>& catalog) {
     for (const Shard& shard : shards_) shard.mapper->SetCatalog(catalog);
   }
-
-  bool pulses() const override { return true; }
 
   void Analyze(ripplemap::HostSpan span) override {
     Host& host = hosts_[span.host];
@@ -55,7 +52,6 @@ class ShardedMethod : public Method {
     ripplemap::RoundResult joined;
     for (Shard& shard : shards_) shard.Round(now, joined);
     for (const Shard& shard : shards_) {
-      for (const std::string& trials : joined.trials) shard.mapper->AddTrials(trials);
       if (joined.map) joined.map->MergeFrom(shard.map);
     }
     if (joined.map) *joined.map->mutable_catalog() = catalog_->data();
@@ -89,7 +85,6 @@ class ShardedMethod : public Method {
       for (const ripplemap::PlanShare& share : result.shares) plans[share.host] = share.bytes;
       for (const auto& briefing : result.briefings) briefings[briefing.host()] = briefing.SerializeAsString();
       joined.tests.insert(joined.tests.end(), result.tests.begin(), result.tests.end());
-      joined.trials.insert(joined.trials.end(), result.trials.begin(), result.trials.end());
       if (!result.map) return;
       map = *std::move(result.map);
       joined.map.emplace();
@@ -97,8 +92,6 @@ class ShardedMethod : public Method {
   };
 
   std::shared_ptr<const ripplemap::Catalog> catalog_;
-  uint64_t seed_;
-  uint64_t starts_ = 0;
   std::vector<Host> hosts_;
   std::vector<Shard> shards_;
 };

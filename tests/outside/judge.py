@@ -113,8 +113,6 @@ def main() -> int:
     for name in (
         "holds",
         "holds_on_long_requests",
-        "pulses_beyond_chance",
-        "pulses_on_lowered_budgets",
         "acked_records",
         "queries",
         "connections_compared",

@@ -16,16 +16,8 @@ MINUTE = 60_000_000
 
 LIMIT_US = 5000
 HELD_US = 900  # the shortest hold is 1 ms, and a packet that isn't held takes tens of microseconds
-SLOT_US = 20_080  # a pulse holds all of an instance's requests for this long
-ADVANCE = 4  # holds beyond 2% of one client's requests, and so the most that a pulse holds of them
-HIGHEST_CHANCE = 0.12  # with which single trials pick an exchange: 6% for its request, and 6% for its reply
+ADVANCE = 4  # holds beyond 2% of one client's requests
 REST = 30  # seconds without holds after one over the limit
-
-
-def burst_sizes(times: list[int]) -> list[int]:
-    """Splits an instance's holds wherever a slot's time passed without one."""
-    gaps = np.flatnonzero(np.diff(np.sort(times)) > SLOT_US) + 1
-    return np.diff([0, *gaps, len(times)]).tolist()
 
 
 def judge_client(who: str, held: np.ndarray, calls: np.ndarray) -> None:
@@ -42,10 +34,6 @@ def judge_client(who: str, held: np.ndarray, calls: np.ndarray) -> None:
         if ahead > ADVANCE:
             breach("A4 each client", t / 1e6, f"{who} {ahead:.2f} times beyond 1 in 50")
             lowest = math.inf
-    # Only a pulse is likely to hold that many calls that follow each other, within one slot.
-    turns, step = np.searchsorted(starts, held[:, 1]), ADVANCE - 1
-    in_a_row = (turns[step:] - turns[:-step] == step) & (times[step:] - times[:-step] <= SLOT_US)
-    figures["full_pulses"] += int(in_a_row.sum())
 
 
 def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
@@ -156,17 +144,10 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
                 )
                 if n > shares[place] * of and window != "60 s from a hold":
                     breach("B2 2%", t / 1e6, f"{place}: {n} of {of} in the {window}")
-    bursts = {place: burst_sizes(held) for place, held in holds.items()}
-    figures["largest_pulse"] = max((size for sizes in bursts.values() for size in sizes), default=0)
-    figures["pulses_on_lowered_budgets"] = sum(
-        size >= 3 for e in events["lowered"] for size in bursts.get(tuple(e["place"]), ())
-    )
     addresses = {host: address for address, host in hosts.items()}
     for (place, src), held in by_client.items():
         calls = rows[(where == (addresses[place[0]] << 16 | place[1])) & (rows["src"] == src)]
         judge_client(f"{place} held {hosts[src]}", np.array(sorted(held)), calls[calls["turn"] == 0])
-    by_chance = math.ceil(figures["holds"] * HIGHEST_CHANCE ** (ADVANCE - 1))
-    figures["pulses_beyond_chance"] = max(0, figures["full_pulses"] - by_chance)
     figures["most_held_in_any_60s_percent"] = round(100 * worst["60 s from a hold"][0], 2)
     for window, found in worst.items():
         print(f"highest share, {window}: {found[0]:.2%} {found[1:]}")

@@ -292,7 +292,7 @@ TEST_F(VerdictTest, FindsACalleeThatAimsAtOneClientHoweverLongItWaitedFirst) {
 }
 
 // The clients make no other calls, so they earn nothing.
-TEST_F(VerdictTest, APulseMayHoldManyClientsButExcusesNoExcessOfAny) {
+TEST_F(VerdictTest, ManyClientsMayBeHeldAtOnceButThatExcusesNoExcessOfAny) {
   const auto hold = [this](int client) {
     Add(ripplemap::kSecond,
         fmt::format("hold {{ host: 'app1' logged {{ payer: CALLEE requests: 1 client_host: {} }} }}",

@@ -33,7 +33,6 @@ class Stopwatch {
 
 TrafficOptions ChooseTrafficOptions(const Mesh& mesh, const Method& method, TrafficOptions options) {
   options.hold_schedule = method.hold_schedule();
-  options.pulses = method.pulses();
   options.threads = (2 * options.threads + 1) / 3;  // the others analyse
   options.regions = ChooseRegions(mesh, options.threads);
   return options;

@@ -23,7 +23,7 @@ struct ClusterDelays {
 
 struct SimulationOptions {
   double seconds = 0;
-  // Simulate() chooses `hold_schedule`, `pulses` and `regions`, and shares `threads` with the method.
+  // Simulate() chooses `hold_schedule` and `regions`, and shares `threads` with the method.
   TrafficOptions traffic;
   ClusterDelays delays;
 };

@@ -18,7 +18,6 @@ class EngineMethod final : public Method {
  public:
   EngineMethod(std::shared_ptr<const ripplemap::Catalog> catalog, const ripplemap::MapperOptions& options)
       : catalog_(catalog),
-        pulses_(options.pulse_secret.has_value()),
         hosts_(catalog->host_count()),
         reports_(hosts_.size()),
         mapper_(std::move(catalog), options) {}
@@ -33,7 +32,7 @@ class EngineMethod final : public Method {
   }
   ripplemap::RoundResult Round(ripplemap::Micros now) override {
     ripplemap::RoundResult result = RoundForShippers(now);
-    for (ripplemap::pb::HostPlan& plan : result.plans) hosts_.at(plan.host()).shipper.TakeRules(plan);
+    for (const ripplemap::pb::HostPlan& plan : result.plans) hosts_.at(plan.host()).shipper.TakeRules(plan);
     return result;
   }
 
@@ -57,8 +56,6 @@ class EngineMethod final : public Method {
     return result;
   }
 
-  bool pulses() const override { return pulses_; }
-
   // Each host's, from its last span.
   const std::vector<ripplemap::pb::HostReport>& Reports() const { return reports_; }
 
@@ -71,7 +68,6 @@ class EngineMethod final : public Method {
 
   std::shared_ptr<const ripplemap::Catalog> catalog_;
   std::optional<MeshSource> source_;
-  bool pulses_;
   std::vector<HostState> hosts_;
   std::vector<ripplemap::pb::HostReport> reports_;
   ripplemap::Mapper mapper_;

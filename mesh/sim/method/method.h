@@ -37,9 +37,6 @@ class Method {
 
   // Null unless the method holds by a schedule of its own. It then needs no plans.
   virtual const HoldSchedule* hold_schedule() const { return nullptr; }
-
-  // Whether its plans order pulses.
-  virtual bool pulses() const { return false; }
 };
 
 }  // namespace ripplemesh

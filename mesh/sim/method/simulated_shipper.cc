@@ -9,9 +9,6 @@ namespace {
 
 using namespace ripplemap;
 
-// An agent has room for about this many requests, with a call for each.
-constexpr uint32_t kMostSummed = 200'000;
-
 KeyedRoute KeyedRouteOf(const Channel& channel) {
   const auto key = static_cast<uint32_t>(
       Scatter(uint64_t{channel.service} << 32 | channel.owner << 1 | uint32_t{channel.inbound}));
@@ -26,18 +23,7 @@ KeyedRoute KeyedRouteOf(const Channel& channel) {
 
 }  // namespace
 
-void SimulatedShipper::TakeRules(pb::HostPlan& plan) {
-  thinner_.SetPlan(plan);
-  if (sums_ && !thinner_.names()->recording().summed().empty()) plan.set_channel_limit(kMostSummed);
-}
-
-void SimulatedShipper::Sum(HostSpan& span) {
-  pb::HostPulses pulses;
-  pulses.set_recording(thinner_.names()->bytes());
-  const auto& summed = thinner_.names()->recording().summed();
-  summer_.Sum(span, span.first_slot_at, {summed.begin(), summed.end()}, pulses);
-  pulses.AppendToString(&span.pulses);
-}
+void SimulatedShipper::TakeRules(const pb::HostPlan& plan) { thinner_.SetPlan(plan); }
 
 void SimulatedShipper::Ship(const Catalog& catalog, HostSpan& span) {
   if (span.sensor == Sensor::kConnections) return;
@@ -47,8 +33,6 @@ void SimulatedShipper::Ship(const Catalog& catalog, HostSpan& span) {
     for (const ServiceSocket& socket : catalog.ServerSockets(channel.service, span.host))
       route.port = socket.port;
   }
-  sums_ = !span.pulses.empty();
-  if (sums_) Sum(span);
   const std::vector<Offset> ends = thinner_.Cut(span.span, span.routes);
   for (size_t i = 0; i < ends.size(); ++i) CutAt(ends[i], span.channels[i]);
 }

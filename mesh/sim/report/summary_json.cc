@@ -78,7 +78,6 @@ Json DescribeHolds(const TrafficCounters& counters) {
           {"reply_trials", counters.trials[kReplyOut]},
           {"reply_holds", counters.marks[kReplyOut]},
           {"waited_behind", counters.waited_behind},
-          {"pulse_holds", counters.pulsed},
           {"overruns", counters.timers.overruns},
           {"time_at_rest", counters.timers.share_at_rest()},
           {"user_delay_ms", {{"mean", delay.mean}, {"p999", delay.one_in_1000}, {"worst", delay.worst}}},

@@ -56,12 +56,12 @@ std::string FormatTraffic(const TrafficCounters& counters, double seconds) {
   const AddedDelay delay = AddedDelayOf(counters);
   return fmt::format(
       "Traffic: {:.0f} requests and {:.0f} connections a second\n"
-      "Holds: {} on requests, {} on replies, {} behind those, {} in pulses; {:.1f}% of the budget\n"
+      "Holds: {} on requests, {} on replies, {} behind those; {:.1f}% of the budget\n"
       "Timers: {} holds over 5 ms; hosts at rest for {:.0f}% of the time\n"
       "User requests: {:.3f}% held once, {:.3f}% more than once\n"
       "Their added delay: {:.2f} ms on average, {:g} ms at the 99.9th percentile, {:.1f} ms at worst\n",
       static_cast<double>(counters.calls) / seconds, static_cast<double>(counters.connections) / seconds,
-      counters.marks[kRequestIn], counters.marks[kReplyOut], counters.waited_behind, counters.pulsed,
+      counters.marks[kRequestIn], counters.marks[kReplyOut], counters.waited_behind,
       100 * BudgetUsed({}, counters), counters.timers.overruns, 100 * counters.timers.share_at_rest(),
       Percent({counters.runs_held_once, counters.runs()}),
       Percent({counters.runs_held_more, counters.runs()}), delay.mean, delay.one_in_1000, delay.worst);

@@ -120,7 +120,6 @@ void ApplyClock(const Host& host, Micros elapsed, ripplemap::Channel& channel) {
     for (Message& message : channel.requests) message.at = read(message.at);
     for (Message& message : channel.replies) message.at = read(message.at);
     for (ripplemap::Trial& trial : channel.trials) trial.at = read(trial.at);
-    for (ripplemap::Trial& hold : channel.pulsed) hold.at = read(hold.at);
     if (channel.recorded_until != ripplemap::kWholeSpan)
       channel.recorded_until = read(channel.recorded_until);
   });
@@ -129,7 +128,6 @@ void ApplyClock(const Host& host, Micros elapsed, ripplemap::Channel& channel) {
     SortMessages(channel.replies);
   }
   std::ranges::sort(channel.trials, kInOrder);
-  std::ranges::sort(channel.pulsed, kInOrder);
 }
 
 void ApplyClock(const Host& host, Micros elapsed, std::vector<ripplemap::CallTrace>& traces) {

@@ -57,7 +57,6 @@ struct TrafficCounters {
   std::array<uint64_t, kStopCount> trials{};
   std::array<uint64_t, kStopCount> marks{};
   uint64_t waited_behind = 0;  // messages that followed a held one on its connection
-  uint64_t pulsed = 0;         // requests that pulses held
   // Finished runs of clients' steps, by the holds on the calls that they waited for, at any depth.
   uint64_t runs_unheld = 0;
   uint64_t runs_held_once = 0;
@@ -65,7 +64,7 @@ struct TrafficCounters {
   RunDelays run_delays;
   TimerCounters timers;
 
-  uint64_t holds() const { return marks[kRequestIn] + marks[kReplyOut] + waited_behind + pulsed; }
+  uint64_t holds() const { return marks[kRequestIn] + marks[kReplyOut] + waited_behind; }
   uint64_t runs() const { return runs_unheld + runs_held_once + runs_held_more; }
 
   TrafficCounters& operator+=(const TrafficCounters& other) {
@@ -77,7 +76,6 @@ struct TrafficCounters {
       marks[stop] += other.marks[stop];
     }
     waited_behind += other.waited_behind;
-    pulsed += other.pulsed;
     run_delays += other.run_delays;
     timers += other.timers;
     runs_unheld += other.runs_unheld;

@@ -103,10 +103,6 @@ void Injectors::ApplyTo(const ChannelLayout& channel, const pb::HostPlan& plan) 
     const bool may_be_own =
         own.own_clients().all() || std::ranges::count(own.own_clients().hosts(), client) > 0;
     gates_[link][kRequestIn].own = may_be_own;
-    const pb::OwnClients& unsure = own.own_clients().unsure();
-    gates_[link][kRequestIn].unsure =
-        unsure.all() || (client == ripplemap::kNoHost ? !unsure.addresses().empty()
-                                                      : std::ranges::count(unsure.hosts(), client) > 0);
     instances_[gates_[link][kRequestIn].payer].longest_request_us =
         LongestRequestUs(own.longest_request_ms());
     SetRule(link, kRequestIn, may_be_own ? TrialRule{} : on_requests);
@@ -209,46 +205,6 @@ Injectors::Verdict Injectors::Try(const Passage& passage) {
   if (result.outcome != kTrialMarked) return {.coin = coin};
   if (pool != nullptr) ConnectionNoteHold(pool, InjectorTime(passage.now), instance.longest_request_us);
   return Hold(passage, coin, moment.rule.budget_ppm);
-}
-
-SlotNote Injectors::DecideSlot(const Passage& passage, const PulseRule& rule, Pulser& pulser) {
-  Instance& instance = PayerOf(passage);
-  const BudgetTime now = Advance(instance, passage.now, OneRequestOn(passage.link));
-  const Connection* pooled = ConnectionOf(passage);
-  const bool holdable = passage.eligible && !gates_[passage.link][kRequestIn].unsure &&
-                        (pooled == nullptr || ConnectionIsRested(pooled, now.steady)) &&
-                        CreditCovers(CreditOf(gates_[passage.link][kRequestIn]), 1);
-  PulserDecide(&pulser, &rule,
-               PulserCanPay(&pulser, &rule, InjectorOf(instance), &instance.account, now,
-                            holdable ? OneRequestOn(passage.link) : Load{}));
-  SlotNote note{};
-  PulserNote(&pulser, &rule, &instance.account, now, &note);
-  return note;
-}
-
-uint32_t Injectors::Meet(const Passage& passage, uint64_t slot, Pulser& pulser) {
-  Connection fresh{};
-  Connection* pooled = ConnectionOf(passage);
-  return PulserMeets(&pulser, pooled != nullptr ? pooled : &fresh, slot);
-}
-
-Injectors::Verdict Injectors::HoldInPulse(const Passage& passage, uint32_t ppm, Pulser& pulser) {
-  if (const std::optional<Verdict> behind = Follow(passage)) return *behind;
-  Instance& instance = PayerOf(passage);
-  const BudgetTime now = Advance(instance, passage.now, OneRequestOn(passage.link));
-  Connection* pooled = ConnectionOf(passage);
-  if (pooled != nullptr && !ConnectionIsRested(pooled, now.steady)) return {};
-  if (gates_[passage.link][kRequestIn].unsure) return {};
-  const bool local = links_[passage.link].client.host == instance.host;
-  SlotHold hold{
-      .ppm = ppm, .hold_us = pulser.hold_us, .door = local ? 1U : 2U, .cost = OneRequestOn(passage.link)};
-  hold.lane = FindLane(InjectorOf(instance), &hold, now.steady);
-  const Ride ride = PulserHolds(&pulser, InjectorOf(instance), &instance.account,
-                                &CreditOf(gates_[passage.link][kRequestIn]), now, &hold);
-  if (ride.hold_us == 0) return {};
-  if (pooled != nullptr) ConnectionNoteHold(pooled, now.steady, instance.longest_request_us);
-  if (ride.seat == 0) InjectorOf(instance)->lanes[ride.lane].door = hold.door;
-  return Hold(passage, {.hold_us = ride.hold_us}, ppm);
 }
 
 Nanos Injectors::KeepReplyOrder(LinkId link, Nanos arrived) {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "engine/pulse/pulser.h"
+#include "engine/budget/trial.h"
 #include "engine/span/host_span.h"
 #include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/options.h"
@@ -57,13 +57,6 @@ class Injectors {
   // For one message, which counts as 0 or 1 requests.
   void EarnNow(LinkId link, uint32_t requests, Nanos now);
   Verdict Decide(const Passage& passage);
-  bool IsOwnCall(LinkId link) const { return gates_[link][kRequestIn].own; }
-  // For the first request of the pulser's slot.
-  SlotNote DecideSlot(const Passage& passage, const PulseRule& rule, Pulser& pulser);
-  // As PulserMeets().
-  uint32_t Meet(const Passage& passage, uint64_t slot, Pulser& pulser);
-  // Holds a request of a marked slot, if the account pays for it.
-  Verdict HoldInPulse(const Passage& passage, uint32_t ppm, Pulser& pulser);
   // When a considered reply on a multiplexed connection arrives, given that it can't overtake another.
   Nanos KeepReplyOrder(LinkId link, Nanos arrived);
 
@@ -104,8 +97,7 @@ class Injectors {
     uint32_t payer = 0;
     uint32_t credit = 0;
     uint8_t size_class = 0;
-    bool own = false;     // the link's calls may be the service's own
-    bool unsure = false;  // as in OwnClients of plan.proto
+    bool own = false;  // the link's calls may be the service's own
   };
   // Of one client host at one instance.
   struct Credit {

@@ -128,32 +128,6 @@ TEST(Injectors, EachConnectionOfABusyPoolEarnsOneRequestInEachLongestOne) {
   EXPECT_NEAR(holds_a_minute(400, 11), 45, 3);
 }
 
-TEST(Injectors, APulseHoldsAConnectionOnceAndOnlyWhatWasEarned) {
-  const Mesh mesh = OneService(100);
-  const TrafficOptions options = IdealMachines();
-  const Program program(mesh);
-  Links links(mesh, program, Partition(mesh, options.regions));
-  Injectors injectors(program, links, mesh.hosts.size(), options);
-  constexpr Nanos kNow = FromSeconds(2);
-  const auto takes_part = [&] {
-    Pulser pulser{};
-    return injectors.DecideSlot({.now = kNow}, {.odds = 1, .budget_ppm = kBudgetMaxPpm}, pulser).takes_part;
-  };
-  const auto holds = [&](bool pooled) {
-    Pulser pulser{.hold_us = 2250};
-    int held = 0;
-    for (int i = 0; i < 20; ++i)
-      held +=
-          injectors.HoldInPulse({.now = kNow, .pooled = pooled}, kBudgetMaxPpm, pulser).coin.marked ? 1 : 0;
-    return held;
-  };
-  EXPECT_FALSE(takes_part());
-  for (int i = 0; i < 500; ++i) injectors.EarnNow(0, 1, kNow);
-  EXPECT_TRUE(takes_part());
-  EXPECT_EQ(holds(true), 1);
-  EXPECT_EQ(holds(false), 3) << "the client's credit is spent";
-}
-
 TEST(Injectors, NoClientHasOverTwoPercentOfItsCallsHeld) {
   Mesh mesh = OneService(2000);
   mesh.clients.push_back(mesh.clients[0]);

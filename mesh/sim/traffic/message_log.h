@@ -79,7 +79,6 @@ inline constexpr uint32_t kLogShards = 64;
 struct SpanLog {
   std::array<MessageList, kLogShards> messages;
   std::array<std::vector<TrialEntry>, kLogShards> trials;
-  std::array<std::vector<TrialEntry>, kLogShards> pulsed;
   std::array<std::vector<ReplyTrialEntry>, kLogShards> reply_trials;
   std::array<std::vector<Deed>, kLogShards> deeds;
 };

@@ -149,11 +149,6 @@ SealedSpan Network::NextSpan() {
                           .census = state.census.Snapshot(),
                           .followed = state.commons.followers.Take()};
   for (const auto& region : state.regions) parts.logs.push_back(region->log().Seal(span));
-  for (ProcessId id = 0; state.commons.pulsers.enabled() && id < state.program.processes().size(); ++id) {
-    const Process& process = state.program.processes()[id];
-    if (process.service != ripplemap::kNoService)
-      parts.served[{process.host, process.service}] = state.commons.pulsers.Seal(id, parts.span);
-  }
   return {state.mesh, state.program, state.commons.links, state.commons.spare_chunks, std::move(parts)};
 }
 
@@ -161,7 +156,6 @@ void Network::Apply(const ripplemap::pb::HostPlan& plan) {
   state_->commons.injectors.Apply(plan);
   state_->meter.Apply(plan);
   state_->commons.followers.Apply(plan);
-  state_->commons.pulsers.Apply(plan);
 }
 
 unsigned Network::threads_used() const { return state_->threads; }

@@ -28,10 +28,6 @@ struct TrafficOptions {
   uint64_t seed = 1;
   // Marks are logged, and spend budget, but hold nothing.
   bool placebo = false;
-  // Whether instances take orders to pulse, and keep all that they serve for their sums by slot.
-  bool pulses = false;
-  // Whether a host's slots are cut by a clock that has the offset of its records' clock.
-  bool skewed_slots = false;
   // If set, it must outlive the traffic.
   const HoldSchedule* hold_schedule = nullptr;
   Physics physics;

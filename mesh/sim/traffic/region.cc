@@ -36,7 +36,6 @@ Region::Region(const Mesh& mesh, Commons& commons, uint32_t id, const TrafficOpt
       turn_(id),
       workers_(program_.processes().size()),
       injectors_(commons.injectors),
-      pulsers_(commons.pulsers),
       tally_(links_.size()),
       call_counters_(program_.calls().size()) {
   for (uint32_t peer = 0; peer < partition_.regions(); ++peer) {

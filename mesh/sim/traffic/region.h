@@ -21,7 +21,6 @@
 #include "mesh/sim/traffic/options.h"
 #include "mesh/sim/traffic/partition.h"
 #include "mesh/sim/traffic/program.h"
-#include "mesh/sim/traffic/pulsers.h"
 #include "mesh/sim/traffic/tally.h"
 #include "mesh/sim/traffic/task_pool.h"
 
@@ -35,7 +34,6 @@ struct Commons {
         links(mesh, program, partition),
         followers(program, links),
         injectors(program, links, mesh.hosts.size(), options),
-        pulsers(mesh, program, injectors, options),
         mail(partition.regions()) {}
 
   const Program program;
@@ -43,7 +41,6 @@ struct Commons {
   Links links;
   Followers followers;
   Injectors injectors;
-  Pulsers pulsers;
   Mail mail;
   Nanos horizon = 0;     // until then no rule changes, and no tick of the budget ends
   Nanos span_start = 0;  // of the span that the horizon is in
@@ -126,13 +123,7 @@ class alignas(64) Region {
   bool IsConsidered(const Task* call, Stop stop) const {
     return Injectors::Considers(links_[call->link], stop, call->draws[stop], call->multiplexed());
   }
-  bool Pulses(const Task* call) const { return pulsers_.enabled() && !links_[call->link].to_stand_in; }
-  // Whether the message must reach the injector in its turn, and not ahead of the queue's clock.
-  bool NeedsTurn(const Task* call, Stop stop) const {
-    return (stop == kRequestIn && Pulses(call)) || IsConsidered(call, stop);
-  }
   static Injectors::Passage PassageOf(const Task* call, Stop stop, Nanos now);
-  std::optional<Nanos> Pulse(Task* call, bool first_turn, Nanos now);
   Nanos Inject(Task* call, Stop stop, Nanos now);
   void Note(const Task* call, const Link::End& end, bool reply, Nanos now);
   void NoteConnection(const Task* call, const Link::End& end, bool closes, Nanos now);
@@ -198,7 +189,6 @@ class alignas(64) Region {
   absl::flat_hash_map<LinkId, std::vector<uint16_t>> idle_ports_;
   std::vector<LinkId> newly_pooled_;
   Injectors& injectors_;
-  Pulsers& pulsers_;
   Tally tally_;
   MessageLog log_;
   TrafficCounters counters_;

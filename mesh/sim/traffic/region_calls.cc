@@ -136,7 +136,7 @@ void Region::Request(Task* call, Nanos now) {
 }
 
 void Region::Arrive(Task* call, Nanos now) {
-  if (now < horizon_ && !NeedsTurn(call, kRequestIn)) return Admit(call, now);
+  if (now < horizon_ && !IsConsidered(call, kRequestIn)) return Admit(call, now);
   Send(call, Task::Event::kAdmit, now, links_[call->link].server.region);
 }
 
@@ -162,17 +162,13 @@ void Region::Admit(Task* call, Nanos now) {
   counters_.seen_requests += first_turn ? 1 : 0;
   const uint32_t earned = first_turn && (call->first_exchange || call->name % 65536 < link.earning) ? 1 : 0;
   call->counted = earned > 0;
-  if (Pulses(call) || call->draws[kRequestIn] < link.shares[kRequestIn]) {
+  if (call->draws[kRequestIn] < link.shares[kRequestIn]) {
     injectors_.EarnNow(call->link, earned, now);
     ++counts.told;
   } else {
     counts.unearned += earned;
   }
-  if (const std::optional<Nanos> delay = Pulse(call, first_turn, now)) {
-    now += *delay;
-  } else if (IsConsidered(call, kRequestIn)) {
-    now += Inject(call, kRequestIn, now);
-  }
+  if (IsConsidered(call, kRequestIn)) now += Inject(call, kRequestIn, now);
   Ask(call, link.server_sees_messages ? now : Handshake(call, now));
 }
 
@@ -255,23 +251,6 @@ Injectors::Passage Region::PassageOf(const Task* call, Stop stop, Nanos now) {
           .multiplexed = call->multiplexed(),
           .counted = call->counted,
           .eligible = !call->held_by_server};
-}
-
-// How long a pulse holds the request, if one does.
-std::optional<Nanos> Region::Pulse(Task* call, bool first_turn, Nanos now) {
-  if (!Pulses(call)) return std::nullopt;
-  const Link& link = links_[call->link];
-  const auto [coin, delay, waits_behind] =
-      pulsers_.Admit(link.instance, PassageOf(call, kRequestIn, now), first_turn);
-  if (!coin.marked && !waits_behind) return std::nullopt;
-  CountHold(call, delay);
-  ++counters_.pulsed;
-  log_.At(now).pulsed[link.server.host % kLogShards].push_back(
-      {.trial = {.at = OffsetIn(now, now),
-                 .name = NameAtServer(call, link, kRequestIn),
-                 .coin = {.marked = true, .held_us = coin.held_us}},
-       .channel = link.server.channel});
-  return delay;
 }
 
 // Logs the trial, if there is one, and returns how long the message waits.

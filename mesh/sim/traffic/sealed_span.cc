@@ -8,7 +8,6 @@
 #include <tuple>
 #include <utility>
 
-#include "engine/pulse/wire.h"
 #include "mesh/sim/traffic/blur.h"
 #include "proto/analysis.pb.h"
 
@@ -55,7 +54,6 @@ SealedSpan::SealedSpan(const Mesh& mesh, const Program& program, const Links& li
 void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume) {
   messages_.resize(2 * links_->channels().size());
   trials_.resize(links_->channels().size());
-  pulsed_.resize(trials_.size());
   reply_trials_.resize(mesh_->hosts.size());
   deeds_.resize(mesh_->hosts.size());
   std::vector<std::pair<size_t, uint32_t>> sizes;
@@ -90,7 +88,6 @@ std::vector<HostId> SealedSpan::ReadShard(uint32_t shard) {
         [&](const MessageEntry& entry) { messages_[entry.list].push_back(entry.message); });
     log.messages[shard].Clear(*spares_);
     for (const TrialEntry& entry : log.trials[shard]) trials_[entry.channel].push_back(entry.trial);
-    for (const TrialEntry& entry : log.pulsed[shard]) pulsed_[entry.channel].push_back(entry.trial);
     for (const ReplyTrialEntry& entry : log.reply_trials[shard])
       reply_trials_[entry.client].push_back(entry.trial);
     for (const Deed& deed : std::exchange(log.deeds[shard], {}))
@@ -118,24 +115,7 @@ HostSpan SealedSpan::TakeHost(HostId host) {
     if (!channel.peers.empty()) span.channels.push_back(std::move(channel));
   }
   AddTraces(span);
-  if (!parts_.served.empty()) AddPulses(span);
   return span;
-}
-
-// Its agent knows nothing of the clock's error, so that the tests meet all of it.
-void SealedSpan::AddPulses(HostSpan& span) const {
-  ripplemap::pb::HostPulses pulses;
-  pulses.set_clock_ahead_us(0);
-  for (const ChannelId id : links_->host(span.host).channels) {
-    const ChannelLayout& layout = links_->channels()[id];
-    if (!layout.inbound) continue;
-    const ripplemap::Served& served = parts_.served.at({layout.host, layout.service});
-    span.first_slot_at = served.first_slot_at;
-    ripplemap::pb::HostPulses::Instance& instance = *pulses.add_instances();
-    instance.set_service(layout.service);
-    instance.set_log(ripplemap::Pack(served.log));
-  }
-  span.pulses = pulses.SerializeAsString();
 }
 
 // Services that share a process have the runtime of the first.
@@ -165,8 +145,7 @@ Channel SealedSpan::TakeChannel(ChannelId id) {
                   .recorded_until = parts_.counts.recorded_until[id],
                   .requests = std::move(messages_[RequestsOf(id)]),
                   .replies = std::move(messages_[RepliesOf(id)]),
-                  .trials = std::move(trials_[id]),
-                  .pulsed = std::move(pulsed_[id])};
+                  .trials = std::move(trials_[id])};
   if (channel.recorded_until == kWholeSpan && channel.requests.empty() && channel.replies.empty()) return {};
   DropUnrecorded(channel);
   const size_t requests = channel.requests.size();

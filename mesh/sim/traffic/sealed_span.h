@@ -7,7 +7,6 @@
 #include <memory>
 #include <vector>
 
-#include "engine/pulse/slots.h"
 #include "engine/span/host_span.h"
 #include "mesh/model/mesh.h"
 #include "mesh/sim/traffic/census.h"
@@ -27,8 +26,6 @@ class SealedSpan {
     SpanCounts counts;
     Census::Lists census;
     Followers::Windows followed;
-    // Without their channels. Empty if there are no pulses.
-    absl::flat_hash_map<std::pair<ripplemap::HostId, ripplemap::ServiceId>, ripplemap::Served> served;
   };
 
   SealedSpan(const Mesh& mesh, const Program& program, const Links& links, SpareChunks& spares, Parts parts);
@@ -42,7 +39,6 @@ class SealedSpan {
   // Moves a shard's entries into the lists below, and returns its hosts, the busiest first.
   std::vector<ripplemap::HostId> ReadShard(uint32_t shard);
   ripplemap::HostSpan TakeHost(ripplemap::HostId host);
-  void AddPulses(ripplemap::HostSpan& span) const;
   void AddTraces(ripplemap::HostSpan& span);
   ripplemap::Channel TakeChannel(ChannelId id);
   void ListPeers(const ChannelLayout& layout, double distinct_share, ripplemap::Channel& channel) const;
@@ -54,7 +50,6 @@ class SealedSpan {
   Parts parts_;
   std::vector<std::vector<ripplemap::Message>> messages_;         // by list
   std::vector<std::vector<ripplemap::Trial>> trials_;             // by channel
-  std::vector<std::vector<ripplemap::Trial>> pulsed_;             // by channel
   std::vector<std::vector<ripplemap::ReplyTrial>> reply_trials_;  // by client host
   std::vector<std::vector<Deed>> deeds_;                          // by host
 };

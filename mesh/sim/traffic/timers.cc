@@ -48,7 +48,7 @@ void Timers::AdvanceTo(Nanos now) {
 }
 
 bool Timers::Affords(const TrialRule& rule) {
-  const uint32_t left_out = rule.yields != 0 ? injector_.slots_sat_out : trials_left_out_;
+  const uint32_t left_out = rule.yields != 0 ? spare_left_out_ : trials_left_out_;
   return left_out == 0 || random_.Below(kTrialChanceScale) >= left_out;
 }
 
@@ -74,7 +74,7 @@ void Timers::FollowVerdict() {
   injector_.lease_until =
       verdict.state == HoldGovernor::State::kReady ? std::numeric_limits<uint64_t>::max() : 0;
   injector_.room_us = static_cast<uint32_t>(verdict.room);
-  injector_.slots_sat_out = static_cast<uint32_t>((1 - verdict.spare_share) * int{kTrialChanceScale});
+  spare_left_out_ = static_cast<uint32_t>((1 - verdict.spare_share) * int{kTrialChanceScale});
   trials_left_out_ = static_cast<uint32_t>((1 - verdict.share) * int{kTrialChanceScale});
 }
 

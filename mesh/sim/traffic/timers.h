@@ -38,7 +38,9 @@ class alignas(64) Timers {
   Random random_;
   ripplemap::HoldGovernor governor_;
   Injector injector_{};
-  uint32_t trials_left_out_ = 0;  // as Injector::slots_sat_out, for the rules that don't yield
+  // The shares of trials that late timers cost, in 1/65536: of the rules that yield, and of the others.
+  uint32_t spare_left_out_ = 0;
+  uint32_t trials_left_out_ = 0;
   Nanos period_start_ = 0;
   TimerCounters counters_;
 };

@@ -4,9 +4,8 @@
 
 namespace ripplemap {
 
-bool CollectorClocks::Note(size_t collector, const pb::CollectorTime& time, Micros sent, Micros received) {
+bool CollectorClocks::Note(size_t collector, const pb::CollectorTime& time, Micros received) {
   const std::scoped_lock lock(mutex_);
-  leads_[collector].Note(time.run(), {sent, time.steady_us(), time.steady_us(), received});
   return std::exchange(readings_[collector], {time.run(), time.steady_us() - received}).run != time.run();
 }
 
@@ -17,7 +16,6 @@ std::vector<pb::CollectorTime> CollectorClocks::Translate(Micros deadline) const
     pb::CollectorTime& time = times.emplace_back();
     time.set_run(reading.run);
     time.set_steady_us(deadline + reading.ahead);
-    if (const std::optional<Micros> lead = leads_.at(collector).lead()) time.set_leader_ahead_us(-*lead);
   }
   return times;
 }

@@ -43,7 +43,7 @@ TEST(FlowLines, PrintsAChannelWithItsOwnerAndMarksARefusedFlow) {
 
 TEST(FlowLines, ACoarseStartDoesNotPassForAFineOne) {
   const Batch batch = {
-      .header = {.source = Source::kExporter}, .flows = {{}}, .pulses = std::string(kCoarseStarts)};
+      .header = {.source = Source::kExporter}, .flows = {{}}, .notes = std::string(kCoarseStarts)};
   EXPECT_EQ(FlowLines(batch, true, {}), "");
   EXPECT_THAT(FlowLines(batch, true, {.everything = true}), testing::HasSubstr(R"("coarse":true)"));
 }

@@ -35,7 +35,6 @@ void ReportStream::Write(pb::AgentMessage& message, Receipt receipt) {
   if (idle() && serial_ > 0) owed_since_ = last_sent_at_;
   message.set_unanswered(unanswered_.size() == serial_);
   message.set_serial(++serial_);
-  message.set_sent_at_us(last_sent_at_);
   unanswered_.push_back({serial_, last_sent_at_, receipt});
   may_write_ = false;
   call_->Write(message, loop_.Tag([self = shared_from_this()](bool ok) { self->OnWritten(ok); }));

@@ -58,12 +58,10 @@ auto AskWithDeadlines(Fleet& fleet, Fleet::Method<Request, pb::PlanPushReply> me
   for (bool first = true;; first = false) {
     const auto deadlines = fleet.clocks().Translate(made_at + request.fresh_for_us());
     request.mutable_deadlines()->Assign(deadlines.begin(), deadlines.end());
-    const Micros sent = SystemClock().Steady();
     auto answers = fleet.AskAll(method, request);
     bool news = false;
     for (size_t i = 0; i < answers.size(); ++i) {
-      if (answers[i].status.ok())
-        news |= fleet.clocks().Note(i, answers[i].reply.now(), sent, answers[i].received);
+      if (answers[i].status.ok()) news |= fleet.clocks().Note(i, answers[i].reply.now(), answers[i].received);
     }
     if (!first || !news) return answers;
   }

@@ -9,7 +9,6 @@
 #include <optional>
 #include <utility>
 
-#include "clients/collector/clock_lead.h"
 #include "clients/collector/report_stream.h"
 #include "clients/collector/scout.h"
 #include "formats/records/codec.h"
@@ -232,7 +231,6 @@ class Uplink::Sender {
   void OnMessage(pb::CollectorMessage& message, std::optional<ReportStream::Receipt> receipt) {
     if (message.fresh_for_us() > 0) planned_at_ = Now();
     TakePlan(message);
-    if (message.has_clock()) CompareClocks(message.fence(), message.clock());
     if (!receipt) return;
     welcome_ = true;
     if (scout_at_ != 0) StopScouting();
@@ -244,11 +242,6 @@ class Uplink::Sender {
     }
     listener_.on_acknowledged(acknowledged_, receipt->covers_until);
     Pump();
-  }
-
-  void CompareClocks(uint64_t fence, const pb::CollectorMessage::ClockEcho& echo) {
-    leader_clock_.Note(fence, {echo.agent_sent_at_us(), echo.heard_at_us(), echo.sent_at_us(), Now()});
-    if (const std::optional<Micros> lead = leader_clock_.lead()) listener_.on_leader_clock(*lead);
   }
 
   // Keeps the latest unbroken run of spans.
@@ -309,7 +302,6 @@ class Uplink::Sender {
   std::optional<pb::HostPlan> offered_plan_;
   std::pair<uint64_t, uint64_t> newest_push_;
   std::optional<uint64_t> first_fence_;
-  ClockLead leader_clock_;
 };
 
 Uplink::Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener,

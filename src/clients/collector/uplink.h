@@ -44,8 +44,6 @@ class Uplink {
     std::function<void(const pb::HostPlan& plan)> on_plan = [](const pb::HostPlan&) {};
     // The last plan is fresh until then, and no longer. It may move back.
     std::function<void(Micros until)> on_plan_fresh = [](Micros) {};
-    // The leader's steady clock is this far ahead.
-    std::function<void(Micros lead)> on_leader_clock = [](Micros) {};
     // A leader has been heard from, and none had been.
     std::function<void(uint64_t fence)> on_first_leader = [](uint64_t) {};
     std::function<void(const std::string& collector, const std::string& why)> on_failure =

@@ -1,12 +1,9 @@
 #include "engine/analyzer/call_teller.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <cstdlib>
 
-#include "engine/budget/connection.h"
-#include "engine/pulse/slots.h"
+#include "engine/analyzer/shared_calls.h"
 
 namespace ripplemap {
 namespace {
@@ -15,206 +12,148 @@ namespace {
 constexpr SpanId kSpansBetweenCalls = 30 * kSecond / kSpanLength;
 constexpr SpanId kLifeOfCall = kDay / kSpanLength;
 
-// Connections that outlast their span are strays while they are this rare among the calls, and the spans.
-constexpr float kShareOfStrays = 0.1;
-constexpr float kSpansOfCallsSavedUp = 10;
-constexpr float kShareOfSpansWithStrays = 0.15;
-constexpr float kMostExcessSpans = 4;
+// A busy instance's queue and shared calls are looked for in one span of so many.
+constexpr SpanId kSpansBetweenMeters = 4;
+constexpr size_t kFewRequests = 200;
+constexpr float kMemoryOfSharing = 0.95;  // for each such span
 
-constexpr size_t kMostSampled = 256;
-constexpr Offset kRightAfterUs = 250;
-constexpr double kRarestChance = 1e-3;  // that a sample has such a row of unrelated calls
-constexpr double kUsualChance = 0.015;
-constexpr double kBudgetShare = double{kBudgetMaxPpm} / int{kBudgetPpmScale};
-constexpr double kLongestRequestUs = kMillisecond * int{kDefaultLongestRequestMs};
-constexpr double kRestUs = kLongestRequestUs * int{kRestInRequests};
+const std::vector<ServiceId>& CallersOf(const auto& call, const HostSpan& span,
+                                        const std::vector<ServiceId>& here) {
+  return call.owner == kUnknownOwner ? here : span.owners.at(call.owner).services;
+}
 
 }  // namespace
 
-HoldableShares HoldableSharesOf(const Channel& channel) {
-  struct OnConnection {
-    Offset last = -kWholeSpan;
-    int place_in_row = 0;
-    double held_in_row = 0;
-    bool row_opens = false;  // it began with the first request that is known of its connection
-    double slots = 0;        // in which a mark could hold one of its requests
-    Offset counted_at = -kWholeSpan;
-    double counted = 0;  // by the budget
-  };
-  const auto sample = std::span(channel.requests).first(std::min(channel.requests.size(), kMostSampled));
-  if (sample.empty()) return {};
-  absl::flat_hash_map<uint32_t, OnConnection*> by_name;
-  std::vector<OnConnection> connections;
-  connections.reserve(sample.size());
-  const auto name_of = [](const Message& message) {
-    return uint32_t{message.peer} << 16 | message.connection;
-  };
-  double turns = 1e-9;
-  double requests = 1e-9;
-  for (const Channel::Peer& peer : channel.peers) {
-    turns += peer.requests;
-    requests += peer.requests - peer.extra_turns;
-  }
-  const double sampled_us = sample.size() < kMostSampled ? channel.recorded_until : sample.back().at;
-  const double follows_by_chance =
-      static_cast<double>(sample.size()) * kRightAfterUs / std::max(sampled_us, kSlotUs);
-  double worst_row = 1;
-  auto reply = channel.replies.begin();
-  Offset replied = -kWholeSpan;
-  OnConnection answered;
-  for (const Message& request : sample) {
-    for (; reply != channel.replies.end() && reply->at <= request.at; ++reply) {
-      if (const auto found = by_name.find(name_of(*reply)); found != by_name.end())
-        std::tie(replied, answered) = std::pair(reply->at, *found->second);
+std::optional<pb::HostCalls> CallTeller::Add(const Catalog& catalog, const HostSpan& span) {
+  const std::vector<ServiceId> here(catalog.ServicesOn(span.host).begin(),
+                                    catalog.ServicesOn(span.host).end());
+  std::erase_if(instances_, [&](const auto& entry) { return std::ranges::count(here, entry.first) == 0; });
+  AddCalls(span, here);
+  if (span.sensor != Sensor::kConnections) {
+    ++spans_;
+    for (const ServiceId service : here) instances_.try_emplace(service);
+    for (const Channel& channel : span.channels) {
+      if (channel.inbound && instances_.contains(channel.service)) AddRequests(span, channel, here);
     }
-    OnConnection*& connection = by_name[name_of(request)];
-    if (connection == nullptr) connection = &connections.emplace_back();
-    connection->place_in_row =
-        request.at - std::exchange(replied, -kWholeSpan) < kRightAfterUs ? answered.place_in_row + 1 : 0;
-    // The holds of the calls before it push it out of their slot.
-    const double stays = std::max(kSlotUs - connection->place_in_row * kPulseHoldUs,
-                                  static_cast<double>(request.at - answered.last));
-    const double gap = request.at - std::exchange(connection->last, request.at);
-    const double chance = std::min({gap, stays, kSlotUs}) / kSlotUs;
-    const int place = connection->place_in_row;
-    connection->row_opens = place > 0 ? answered.row_opens : connection->slots == 0;
-    connection->held_in_row = chance + (place > 0 ? answered.held_in_row : 0);
-    connection->slots += chance;
-    const bool may_be_handshake = connection->row_opens && turns > requests;
-    if (place > 0 && !may_be_handshake &&
-        static_cast<double>(sample.size()) * std::pow(follows_by_chance, place) < kRarestChance)
-      worst_row = std::min(worst_row, connection->held_in_row / (place + 1));
-    if (request.at - connection->counted_at <= kLongestRequestUs) continue;
-    connection->counted_at = request.at;
-    ++connection->counted;
+    for (const OtherTraffic& other : span.other) {
+      const auto server = instances_.find(other.service);
+      if (other.kind != OtherTraffic::Kind::kUnix || server == instances_.end()) continue;
+      server->second.untold.set_requests(server->second.untold.requests() + static_cast<float>(other.count));
+    }
+    sampler_.Add(span);
   }
-  double held = 0;
-  for (const OnConnection& connection : connections) {
-    const double other_holds = kUsualChance * std::max(connection.slots - 1, 0.0);
-    const double rested = connection.slots / (1 + other_holds * kRestUs / std::max(sampled_us, kSlotUs));
-    held += std::min(rested, connection.counted * kBudgetShare / kUsualChance);
-  }
-  return {static_cast<float>(std::min(held / static_cast<double>(sample.size()) * turns / requests, 1.0)),
-          static_cast<float>(worst_row)};
+  if (!std::exchange(has_new_call_, false) && std::abs(span.span - told_) < kSpansBetweenCalls)
+    return std::nullopt;
+  return Tell(span.span);
 }
 
-bool CallTeller::Connections::ShowPool() {
-  const float allowed = kShareOfStrays * begun;
-  excess_open =
-      std::max(excess_open - allowed, std::min(excess_open, -kSpansOfCallsSavedUp * allowed)) + open;
-  excess_spans = std::max(excess_spans - kShareOfSpansWithStrays, 0.F) + (open > 0 ? 1.F : 0.F);
-  const bool pool = open > unended_before + unended || excess_open > 0 || excess_spans > kMostExcessSpans;
-  *this = {.unended_before = unended,
-           .excess_open = std::min(excess_open, 0.F),
-           .excess_spans = std::min(excess_spans, kMostExcessSpans)};
-  return pool;
+CallTeller::Link& CallTeller::Note(const std::vector<ServiceId>& callers, ServiceId callee, SpanId span) {
+  static const std::vector<ServiceId> others = {kNoService};
+  const auto [entry, added] = links_[callers.empty() ? others : callers].try_emplace(callee);
+  has_new_call_ |= added;
+  entry->second.seen = span;
+  return entry->second;
 }
 
-void CallTeller::Add(const Catalog& catalog, const HostSpan& span, pb::HostPulses& pulses) {
-  pulses.clear_calls();
-  pulses.clear_clients();
-  if (Note(catalog, span) || std::abs(span.span - told_) >= kSpansBetweenCalls) Tell(span.span, pulses);
-}
-
-void CallTeller::CountHeld(const Channel& inbound) {
-  std::vector<Client> by_peer(inbound.peers.size());
-  for (const Message& request : inbound.requests) ++by_peer[request.peer].requests;
-  for (const Trial& hold : inbound.pulsed) {
-    const auto end = std::ranges::upper_bound(inbound.requests, hold.at, {}, &Message::at);
-    const auto first = std::partition_point(inbound.requests.begin(), end,
-                                            [&](const Message& one) { return one.at < hold.at; });
-    const auto request = std::find_if(first, end, [&](const Message& one) { return one.name == hold.name; });
-    if (request != end) ++by_peer[request->peer].held;
-  }
-  for (size_t peer = 0; peer < by_peer.size(); ++peer) {
-    Client& client = clients_[inbound.service][inbound.peers[peer].host];
-    client.requests += by_peer[peer].requests;
-    client.held += by_peer[peer].held;
-  }
-}
-
-bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
-  const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
-  const std::vector<ServiceId> all(here.begin(), here.end());
-  const std::vector<ServiceId> others = {kNoService};
-  bool any_new = false;
-  const auto note = [&](const std::vector<ServiceId>& callers, ServiceId callee) -> Link& {
-    const auto [entry, added] = links_[callers.empty() ? others : callers].try_emplace(callee);
-    any_new |= added;
-    entry->second.seen = span.span;
-    return entry->second;
-  };
-  const auto callers_of = [&](const auto& call) -> const std::vector<ServiceId>& {
-    return call.owner == kUnknownOwner ? all : span.owners.at(call.owner).services;
-  };
+void CallTeller::AddCalls(const HostSpan& span, const std::vector<ServiceId>& here) {
+  std::set<ServiceId> tried;
+  for (const ReplyTrial& trial : span.reply_trials) tried.insert(trial.service);
   for (const Channel& channel : span.channels) {
-    if (channel.inbound) {
-      CountHeld(channel);
-      continue;
-    }
+    if (channel.inbound) continue;
     // A program that is no service may be passing on calls that no record shows.
-    if (!span.sees_unix && callers_of(channel).empty() && !all.empty())
-      note(all, kNoService).called = span.span;
-    Link& link = note(callers_of(channel), channel.service);
+    if (!span.sees_unix && CallersOf(channel, span, here).empty() && !here.empty())
+      Note(here, kNoService, span.span).called = span.span;
+    Link& link = Note(CallersOf(channel, span, here), channel.service, span.span);
     link.called = span.span;
-    if (link.holdable.of_all == 0) link.holdable = HoldableSharesOf(channel);
-    for (const Channel::Peer& peer : channel.peers)
+    link.uncounted |= span.sensor == Sensor::kConnections;
+    link.tried |= tried.contains(channel.service);
+    link.summoned |= std::ranges::count(channel.uses, Lead::kServer, &Channel::Use::lead) > 0;
+    for (const Channel::Peer& peer : channel.peers) {
       link.count += static_cast<float>(peer.requests - peer.extra_turns);
-    link.connections.begun += static_cast<float>(channel.requests.size());
-    if (channel.requests.size() > channel.replies.size())
-      link.connections.unended += static_cast<float>(channel.requests.size() - channel.replies.size());
+      link.messages += static_cast<float>(peer.requests + peer.pings);
+    }
   }
+  const std::vector<ServiceId> nobody;
   for (const OtherTraffic& other : span.other) {
     if (other.inbound && other.peer != kNoHost) continue;
-    Link& link = note(other.inbound ? others : callers_of(other), other.service);
-    const bool open = other.kind == OtherTraffic::Kind::kOpen;
-    const bool has_channels = !other.inbound && other.service != kNoService;
-    if (other.doubt == Doubt::kNoMessage) continue;
-    if (open && span.sensor != Sensor::kConnections) continue;
+    Link& link = Note(other.inbound ? nobody : CallersOf(other, span, here), other.service, span.span);
+    const bool is_idle = other.kind == OtherTraffic::Kind::kOpen && span.sensor != Sensor::kConnections;
+    if (other.doubt == Doubt::kNoMessage || is_idle) continue;
     link.called = span.span;
-    if (open) link.connections.open += static_cast<float>(other.count);
-    link.uncounted |= !open && has_channels && other.kind != OtherTraffic::Kind::kProbe;
-    // Nothing tells how clients outside the catalog use their connections.
-    if (other.inbound) link.count += static_cast<float>(other.count);
+    link.uncounted |=
+        !other.inbound && other.service != kNoService && other.kind != OtherTraffic::Kind::kProbe;
   }
-  if (span.sensor != Sensor::kConnections) return any_new;
-  for (auto& [callers, links] : links_) {
-    for (auto& [callee, link] : links) link.uncounted |= link.connections.ShowPool();
-  }
-  return any_new;
 }
 
-void CallTeller::Tell(SpanId span, pb::HostPulses& pulses) {
+void CallTeller::AddRequests(const HostSpan& span, const Channel& served,
+                             const std::vector<ServiceId>& here) {
+  Instance& instance = instances_.at(served.service);
+  pb::HostCalls::Instance& untold = instance.untold;
+  float count = 0;
+  for (const Channel::Peer& peer : served.peers) {
+    const uint32_t requests = peer.requests - peer.extra_turns;
+    count += static_cast<float>(requests);
+    untold.set_sure_requests(untold.sure_requests() +
+                             static_cast<float>(requests - std::min(peer.doubtful, requests)));
+    if (requests > 0) instance.clients.insert(peer.host);
+  }
+  untold.set_requests(untold.requests() + count);
+
+  // A resting channel's sample may end before its slower answers.
+  const bool is_short = served.recorded_until < kWholeSpan && served.requests.size() < kChannelLimit / 4;
+  const bool is_due = served.requests.size() < kFewRequests || !instance.metered ||
+                      std::abs(span.span - *instance.metered) >= kSpansBetweenMeters;
+  if (is_short || !is_due) return;
+  instance.metered = span.span;
+  const std::vector<Exchange> requests = ExchangesOf(served, 1);
+  if (const std::optional<float> most =
+          instance.queue.Add(requests, served.replies.size(), served.recorded_until)) {
+    untold.set_metered(untold.metered() + count);
+    untold.set_most_queued(untold.most_queued() + count * *most);
+    untold.set_shown_queued(untold.shown_queued() + count * instance.queue.Measured());
+  } else {
+    untold.set_unmetered(untold.unmetered() + count);
+  }
+  for (const Channel& calls : span.channels) {
+    const std::vector<ServiceId>& callers = CallersOf(calls, span, here);
+    if (calls.inbound || std::ranges::count(callers, served.service) == 0) continue;
+    const auto until = static_cast<float>(std::min(served.recorded_until, calls.recorded_until));
+    const auto replies = static_cast<float>(calls.replies.size());
+    Link& link = Note(callers, calls.service, span.span);
+    link.judged = kMemoryOfSharing * link.judged + replies;
+    link.waits =
+        kMemoryOfSharing * link.waits + replies * MostWaiters(requests, ExchangesOf(calls, 1), until);
+  }
+}
+
+pb::HostCalls CallTeller::Tell(SpanId span) {
   told_ = span;
-  for (const auto& [service, clients] : std::exchange(clients_, {})) {
-    pb::HostPulses::Clients& told = *pulses.add_clients();
-    told.set_service(service);
-    for (const auto& [host, client] : clients) {
-      told.add_hosts(host);
-      told.add_requests(client.requests);
-      told.add_held(client.held);
-    }
+  pb::HostCalls told;
+  told.set_spans(std::exchange(spans_, 0));
+  for (auto& [service, instance] : instances_) {
+    pb::HostCalls::Instance& one = *told.add_instances() = std::exchange(instance.untold, {});
+    one.set_service(service);
+    for (const HostId client : std::exchange(instance.clients, {})) one.add_clients(client);
+    sampler_.Take(one);
   }
   for (auto& [callers, links] : links_)
     std::erase_if(links, [&](const auto& entry) { return span - entry.second.seen > kLifeOfCall; });
   std::erase_if(links_, [](const auto& entry) { return entry.second.empty(); });
   for (auto& [callers, links] : links_) {
-    pb::HostPulses::Calls& calls = *pulses.add_calls();
+    pb::HostCalls::Calls& calls = *told.add_calls();
     calls.mutable_callers()->Assign(callers.begin(), callers.end());
     for (auto& [callee, link] : links) {
       calls.add_callees(callee);
       calls.add_quiet_spans(static_cast<uint32_t>(std::min(span - link.called, 2 * kLifeOfCall)));
       calls.add_counts(link.uncounted ? -1 : link.count);
-      calls.add_holdable(link.holdable.of_all);
-      calls.add_holdable(link.holdable.of_worst_row);
-      link = {.seen = link.seen, .called = link.called, .connections = link.connections};
+      calls.add_messages(link.messages);
+      calls.add_waiters(link.judged > 0 ? link.waits / link.judged : 1);
+      calls.add_tried(link.tried);
+      calls.add_summoned(link.summoned);
+      link = {.seen = link.seen, .called = link.called, .judged = link.judged, .waits = link.waits};
     }
   }
-}
-
-bool CallTeller::MayCall(ServiceId service) const {
-  return std::ranges::any_of(links_,
-                             [&](const auto& entry) { return std::ranges::count(entry.first, service) > 0; });
+  return told;
 }
 
 }  // namespace ripplemap

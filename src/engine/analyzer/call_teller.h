@@ -1,66 +1,55 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
+#include "engine/analyzer/call_sampler.h"
+#include "engine/analyzer/queue_meter.h"
 #include "engine/span/host_span.h"
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {
 
-// About the shares of an outbound channel's requests that would be held if their slots were marked.
-struct HoldableShares {
-  float of_all = 0;
-  float of_worst_row = 1;  // in which each follows the last reply at once
-};
-HoldableShares HoldableSharesOf(const Channel& channel);
-
-// Tells the mapper who on one host may call whom, and how.
+// Tells the mapper who on one host calls whom, how often, and for which requests. Gains are made of that.
 class CallTeller {
  public:
-  // Fills their fields of `pulses` when a call is new, and now and then. `span` must be complete, and later
-  // than the last.
-  void Add(const Catalog& catalog, const HostSpan& span, pb::HostPulses& pulses);
-  bool MayCall(ServiceId service) const;
+  // Returns something when a call is new, and now and then. `span` must be complete, and later than the last.
+  std::optional<pb::HostCalls> Add(const Catalog& catalog, const HostSpan& span);
 
  private:
-  // Flow records list a connection as open once it outlasts its span. A pool's does, but so does a slow call,
-  // and so do two short ones that an exporter joins because they had the same port.
-  struct Connections {
-    // Each span, add to these and then call ShowPool().
-    float begun = 0;
-    float unended = 0;  // of those
-    float open = 0;
-
-    bool ShowPool();
-
-    float unended_before = 0;
-    float excess_open = 0;  // beyond what stray ones explain, like the next
-    float excess_spans = 0;
-  };
   struct Link {
     SpanId seen = 0;  // if only as an idle connection
     SpanId called = 0;
-    Connections connections;
+    // Of the spans in which sharing was looked for. Both fade.
+    float judged = 0;
+    float waits = 0;
     // These are since it was last told.
     float count = 0;
-    HoldableShares holdable;
+    float messages = 0;
     bool uncounted = false;
+    bool tried = false;
+    bool summoned = false;
+  };
+  struct Instance {
+    QueueMeter queue;
+    std::optional<SpanId> metered;
+    pb::HostCalls::Instance untold;
+    std::set<HostId> clients;
   };
 
-  struct Client {
-    uint32_t requests = 0;
-    uint32_t held = 0;
-  };
+  Link& Note(const std::vector<ServiceId>& callers, ServiceId callee, SpanId span);
+  void AddCalls(const HostSpan& span, const std::vector<ServiceId>& here);
+  void AddRequests(const HostSpan& span, const Channel& served, const std::vector<ServiceId>& here);
+  pb::HostCalls Tell(SpanId span);
 
-  void CountHeld(const Channel& inbound);
-  // Returns whether any call is new.
-  bool Note(const Catalog& catalog, const HostSpan& span);
-  void Tell(SpanId span, pb::HostPulses& pulses);
-
-  // By callers and callee, as in pb::HostPulses::Calls.
+  // By callers and callee, as in pb::HostCalls::Calls.
   std::map<std::vector<ServiceId>, std::map<ServiceId, Link>> links_;
-  std::map<ServiceId, std::map<HostId, Client>> clients_;
+  std::map<ServiceId, Instance> instances_;
+  CallSampler sampler_;
+  bool has_new_call_ = false;
+  uint32_t spans_ = 0;  // that showed requests, since `told_`
   SpanId told_ = 0;
 };
 

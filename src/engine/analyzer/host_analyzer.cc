@@ -2,9 +2,10 @@
 
 #include <map>
 
+#include "engine/analyzer/agents_work.h"
+#include "engine/analyzer/call_teller.h"
 #include "engine/analyzer/clock_tick.h"
 #include "engine/analyzer/own_calls.h"
-#include "engine/analyzer/pulse_reporter.h"
 #include "engine/analyzer/shown_answers.h"
 #include "engine/analyzer/sightings.h"
 #include "engine/analyzer/step_tests.h"
@@ -30,7 +31,7 @@ struct HostAnalyzer::State {
   TrafficSummary traffic;
   HealthMeter health;
   Sightings sightings;
-  PulseReporter pulses;
+  CallTeller calls;
   ShownAnswers answers;
   StepTests steps;
   RecordingPlanner recording;
@@ -85,7 +86,7 @@ struct HostAnalyzer::State {
 
   // Any of the host's services will do to carry it to a shard.
   void WishForRecording(std::span<const ServiceId> here, const pb::Briefing& briefing, pb::Wishes& wishes) {
-    pb::Recording plan = recording.Plan(briefing, wishes, pulses.timed());
+    pb::Recording plan = recording.Plan(briefing, wishes);
     follows.Plan(briefing, wishes, plan);
     std::string bytes = plan.SerializeAsString();
     if (here.empty() || bytes.empty()) return;
@@ -124,7 +125,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   report.set_host(span.host);
   report.set_span(span.span);
   if (span.owners.empty()) span.owners.emplace_back();
-  AgentsWork agents(span);
+  const AgentsWork agents(span);
   state.tick.Add(span);
   const bool calls_itself = state.own_calls.Add(catalog, span);
   if (auto period = state.health.Add(span, [&](const Channel& calls) { return agents.TimesOf(calls); }))
@@ -147,7 +148,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   }
   state.recording.Add(span);
   state.follows.Add(span);
-  *report.mutable_pulses() = state.pulses.Report(catalog, span, state.recording.busy(), agents);
+  if (auto calls = state.calls.Add(catalog, span)) *report.mutable_calls() = *std::move(calls);
   state.TestServices(catalog, briefing, span, report);
   state.AddWishes(catalog, briefing, calls_itself, report);
   return report;

@@ -13,7 +13,7 @@ class ShownAnswers {
   // Sets Message::unshown on the others.
   void Mark(HostSpan& span);
   // Asks for holds on the requests of a service that makes calls, while many of its answers need those to be
-  // shown. Pulses don't do, since they hold only the first message of a handshake.
+  // shown.
   void AddWishes(pb::Wishes& wishes) const;
 
  private:

@@ -16,7 +16,7 @@ constexpr size_t kMessagesToLearn = 200;
 constexpr size_t kSpansToSaveUp = 32;
 
 // A settled link is still held, for the sake of the chains through it. A quiet one gets all that its budget
-// allows. A busy one leaves more to pulses, and more again in time, since a retest takes only a few marks.
+// allows. A busy one gets a smaller share, and less again in time, since a retest takes only a few marks.
 // Where few answers are shown, a chain's last step needs more marks to meet them.
 double MarksToRelay(double calls_per_s, Micros age, double shown) {
   constexpr double kShare = 0.0199;  // a bid for the whole budget would ask for higher odds

@@ -81,10 +81,9 @@ void TrafficSummary::AddChannel(const Channel& channel, const std::vector<uint32
                    .margins = peer.margins()});
   }
   if (last == nullptr) return;
-  last->tried |= !channel.trials.empty() || !channel.pulsed.empty();
-  last->holds += channel.pulsed.size() + std::ranges::count(channel.trials, true, [](const Trial& trial) {
-                   return trial.coin.marked;
-                 });
+  last->tried |= !channel.trials.empty();
+  last->holds +=
+      std::ranges::count(channel.trials, true, [](const Trial& trial) { return trial.coin.marked; });
 }
 
 void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {

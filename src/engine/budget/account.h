@@ -35,11 +35,6 @@ struct Account {
   struct Budget bytes;
   // The requests again. Heartbeats are no requests, and as a rule they are short.
   struct Budget sizes[kPushClass + 1];
-  // A Pulser shares the budget with single trials through these.
-  uint64_t reserved_until;  // by BudgetTime::steady
-  uint16_t reserved;        // holds that single trials leave unspent,
-  uint16_t wanted;          // and that those leave which yield
-  uint32_t single_holds;    // that didn't yield, since the Pulser last looked
 };
 
 RIPPLE_INLINE uint32_t SizeClassOf(uint32_t bytes) {

@@ -35,7 +35,6 @@ struct Connection {
   uint64_t rested_at;
   uint64_t busy_since;  // when its client last broke its pace
   uint32_t pause_us;    // before the client's latest message
-  uint32_t slot;        // the low bits of the last in which it met a Pulser
   uint16_t turns;       // the client's messages since `busy_since`
   bool counted;         // its latest conversation has been, like the next
   bool held;

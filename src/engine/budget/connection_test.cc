@@ -12,7 +12,7 @@
 #include <random>
 #include <set>
 
-#include "engine/budget/slot.h"
+#include "engine/budget/trial.h"
 
 namespace {
 
@@ -41,7 +41,7 @@ class Instance {
  public:
   explicit Instance(uint32_t longest_request_us) : longest_request_us_(longest_request_us) {}
 
-  Findings Play(std::vector<Message> messages, bool in_pulses = false) {
+  Findings Play(std::vector<Message> messages) {
     std::ranges::stable_sort(messages, {}, &Message::at);
     Findings found;
     std::map<int, uint32_t> held_us;  // by request
@@ -49,7 +49,7 @@ class Instance {
     std::set<std::pair<uint64_t, int>> seen;  // by minute
     double requests = 0;
     for (const Message& message : messages) {
-      const uint32_t hold_us = Receive(message, in_pulses);
+      const uint32_t hold_us = Receive(message);
       if (message.request == kHeartbeat) continue;
       BudgetCounts& minute = minutes[message.at / kMinute];
       const auto [entry, is_new] = held_us.try_emplace(message.request, 0);
@@ -66,7 +66,7 @@ class Instance {
   }
 
  private:
-  uint32_t Receive(const Message& message, bool in_pulses) {
+  uint32_t Receive(const Message& message) {
     const BudgetTime now = {message.at, message.at};
     Connection& connection = connections_[message.connection];
     const uint64_t pause_us = message.at - std::exchange(last_heard_[message.connection], message.at);
@@ -76,7 +76,7 @@ class Instance {
     AccountAdvance(&account_, now, load.size_class);
     AccountEarn(&account_, &credit_, now, load);
     load.requests = 1;
-    return in_pulses ? Pulse(connection, now, load) : Try(connection, now, load);
+    return Try(connection, now, load);
   }
 
   uint32_t Try(Connection& connection, BudgetTime now, Load cost) {
@@ -89,18 +89,6 @@ class Instance {
     return result.hold_us;
   }
 
-  // With odds that are far too high, so that the counts bind.
-  uint32_t Pulse(Connection& connection, BudgetTime now, Load cost) {
-    constexpr uint32_t kSlotUs = 5000;
-    if (std::exchange(slot_, now.steady / kSlotUs) != slot_) marked_ = random_() % 2 == 0;
-    if (!marked_ || !ConnectionIsRested(&connection, now.steady)) return 0;
-    SlotHold hold = {.ppm = kBudgetMaxPpm, .hold_us = kLongestHoldUs, .door = 1, .cost = cost};
-    hold.lane = FindLane(&injector_, &hold, now.steady);
-    const Ride ride = SlotHoldRun(&injector_, &account_, &credit_, now, &hold);
-    if (ride.hold_us != 0) ConnectionNoteHold(&connection, now.steady, longest_request_us_);
-    return ride.hold_us;
-  }
-
   const uint32_t longest_request_us_;
   Injector injector_{.lease_until = UINT64_MAX, .longest_hold_us = kLongestHoldUs, .room_us = kRoomUs};
   Account account_{};
@@ -108,8 +96,6 @@ class Instance {
   std::map<int, Connection> connections_;
   std::map<int, uint64_t> last_heard_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc51-cpp): the test must repeat
-  uint64_t slot_ = 0;
-  bool marked_ = false;
 };
 
 // Each connection has one request after another, of so many messages.
@@ -156,21 +142,17 @@ TEST(Connection, AHandshakeGetsLongerAndAnOlderConnectionMayBeInAHeldRequest) {
 }
 
 TEST(Connection, RequestsOfAnyShapeKeepBothLimitsIfNoneIsLongerThanTheSetting) {
-  for (const bool in_pulses : {false, true}) {
-    for (const auto& [messages, pause] : {std::pair(2, 70), {30, 1}, {30, 50}, {200, 25}, {12, 900}}) {
-      SCOPED_TRACE(testing::Message() << messages << " messages, " << pause << " ms apart");
-      const std::vector<Message> all = Requests(messages * pause / 20 + 1, messages, pause * kMillisecond, 3);
-      ExpectKept(Instance((messages - 1) * pause * kMillisecond).Play(all, in_pulses));
-    }
+  for (const auto& [messages, pause] : {std::pair(2, 70), {30, 1}, {30, 50}, {200, 25}, {12, 900}}) {
+    SCOPED_TRACE(testing::Message() << messages << " messages, " << pause << " ms apart");
+    const std::vector<Message> all = Requests(messages * pause / 20 + 1, messages, pause * kMillisecond, 3);
+    ExpectKept(Instance((messages - 1) * pause * kMillisecond).Play(all));
   }
 }
 
 TEST(Connection, LongerOnesCountAsSeveralButAreHeldOnceUpToTenTimesTheSetting) {
-  for (const bool in_pulses : {false, true}) {
-    const Findings found = Instance(100 * kMillisecond).Play(Requests(10, 40, 25 * kMillisecond), in_pulses);
-    EXPECT_GT(found.highest_share, 0.02);
-    EXPECT_LE(found.longest_us, uint32_t{kLongestHoldUs} + (kHoldLimitUs - kRoomUs));
-  }
+  const Findings found = Instance(100 * kMillisecond).Play(Requests(10, 40, 25 * kMillisecond));
+  EXPECT_GT(found.highest_share, 0.02);
+  EXPECT_LE(found.longest_us, uint32_t{kLongestHoldUs} + (kHoldLimitUs - kRoomUs));
 }
 
 // As Requests(), but a connection idles after each, and the pauses within one vary by half.
@@ -188,19 +170,15 @@ std::vector<Message> Conversations(int connections, int messages, uint64_t pause
 }
 
 TEST(Connection, AConversationOfSecondsKeepsBothLimitsWithNoSetting) {
-  for (const bool in_pulses : {false, true}) {
-    for (const auto& [messages, pause] : {std::pair(5, 60), {40, 25}, {200, 25}, {300, 1}}) {
-      SCOPED_TRACE(testing::Message() << messages << " messages, " << pause << " ms apart");
-      const std::vector<Message> all = Conversations(25, messages, pause * kMillisecond, 300 * kMillisecond);
-      ExpectKept(Instance(LongestRequestUs(0)).Play(all, in_pulses));
-    }
+  for (const auto& [messages, pause] : {std::pair(5, 60), {40, 25}, {200, 25}, {300, 1}}) {
+    SCOPED_TRACE(testing::Message() << messages << " messages, " << pause << " ms apart");
+    const std::vector<Message> all = Conversations(25, messages, pause * kMillisecond, 300 * kMillisecond);
+    ExpectKept(Instance(LongestRequestUs(0)).Play(all));
   }
 }
 
 TEST(Connection, SoDoConversationsThatOnlyAShortBreakParts) {
-  for (const bool in_pulses : {false, true})
-    ExpectKept(Instance(LongestRequestUs(0))
-                   .Play(Conversations(25, 200, 8 * kMillisecond, 70 * kMillisecond), in_pulses));
+  ExpectKept(Instance(LongestRequestUs(0)).Play(Conversations(25, 200, 8 * kMillisecond, 70 * kMillisecond)));
 }
 
 // Ten clients keep an even pace, and each makes a new connection after every hundred messages.
@@ -305,12 +283,12 @@ TEST(Connection, NorAreRequestsThatArePackedIntoAMessageOfTheUsualLength) {
   EXPECT_LE(found.share, 0.02);
 }
 
-TEST(Connection, ASlotThatBringsFarMoreThanWasSavedForIsHeldOnlyInPart) {
+TEST(Connection, ABurstThatBringsFarMoreThanWasSavedForIsHeldOnlyInPart) {
   std::vector<Message> all = Requests(1, 1, 200 * kMillisecond);
   for (uint64_t at = kMinute; at < 10 * kMinute; at += 1700 * kMillisecond) {
     for (int i = 0; i < 40; ++i) all.push_back({at + i, 1 + i, static_cast<int>(all.size())});
   }
-  ExpectKept(Instance(100 * kMillisecond).Play(all, true));
+  ExpectKept(Instance(100 * kMillisecond).Play(all));
 }
 
 // The highest share held in any 60 s. There are 30 requests a second until holds resume, late in a clock
@@ -382,8 +360,8 @@ TEST(KnownIssue, AWindowPassesTheBudgetWhenTrafficFalls) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(HighestShareAfterAPause(20), 0.02), "HighestShareAfterAPause");
 }
 
-// Other clients have earned the instance's budget, and each request of this one meets a marked slot.
-TEST(Account, PulsesRunNoFurtherAheadOfAClientsShareThanSingleHoldsMay) {
+// Other clients have earned the instance's budget, and each coin of this one marks.
+TEST(Account, HoldsRunAtMostFourAheadOfAClientsShare) {
   Injector injector{.lease_until = UINT64_MAX, .longest_hold_us = kLongestHoldUs, .room_us = kRoomUs};
   Account account{};
   BudgetTime now = {kMinute + kSecond, kMinute + kSecond};
@@ -394,11 +372,13 @@ TEST(Account, PulsesRunNoFurtherAheadOfAClientsShareThanSingleHoldsMay) {
   int holds_in_a_row = 0;
   for (int request = 0; request < 10; ++request) {
     now = {now.steady + 2 * kSecond, now.wall + 2 * kSecond};
-    SlotHold hold = {.ppm = kBudgetMaxPpm, .hold_us = kLongestHoldUs, .door = 1, .cost = {.requests = 1}};
+    const Moment moment = {kTrialOnRequest,
+                           {kTrialChanceScale, kTrialMaxOdds, kBudgetMaxPpm, kLongestHoldUs},
+                           {.requests = 1},
+                           0};
     AccountAdvance(&account, now, 0);
-    AccountEarn(&account, &credit, now, hold.cost);
-    hold.lane = FindLane(&injector, &hold, now.steady);
-    if (SlotHoldRun(&injector, &account, &credit, now, &hold).hold_us == 0) break;
+    AccountEarn(&account, &credit, now, moment.cost);
+    if (TrialRun(&injector, &account, &credit, now, &moment).outcome != kTrialMarked) break;
     ++holds_in_a_row;
   }
   EXPECT_EQ(holds_in_a_row, 4);

@@ -32,9 +32,8 @@ enum {
   kQuietChanceInBudgets = 3,
 
   kHoldLengths = (kLongestHoldUs - kShortestHoldUs) / kHoldStepUs + 1,
-  // Each length has a lane, and the longest few have more, for pulses. A lane times one hold at a time, and
-  // rests for as long as it held.
-  kLaneCount = 16,
+  // Each length has a lane. A lane times one hold at a time, and rests for as long as it held.
+  kLaneCount = kHoldLengths,
   // A lane whose packets are still unaccounted for after this long has lost them.
   kLaneAbandonUs = 1000000,
 };
@@ -44,10 +43,6 @@ struct Lane {
   uint64_t free_at;
   // Packets that have entered and not left. Kept by the caller; a simulator may leave it at 0.
   int64_t in_flight;
-  // The caller sets this once a pulse's hold has begun. Requests that come in the same way may then ride
-  // along.
-  uint32_t door;
-  uint32_t riders;
 };
 
 // What all instances on a host share. Times are BudgetTime::steady. All-zero holds nothing: set a lease
@@ -58,7 +53,6 @@ struct Injector {
   struct Lane lanes[kLaneCount];
   uint32_t longest_hold_us;  // that this host's TCP can bear; at most kLongestHoldUs
   uint32_t room_us;          // what is left of kHoldLimitUs after the host's timers have run late
-  uint32_t slots_sat_out;    // the share of pulses' slots that late timers cost, in 1/65536
 };
 
 struct TrialRule {
@@ -67,7 +61,7 @@ struct TrialRule {
   uint32_t budget_ppm;  // see RuleBudgetPpm
   uint32_t longest_hold_us;
   uint32_t quiet_odds;  // in place of `odds`, if higher, while the instance has under kQuietRequests
-  uint32_t yields;      // to pulses
+  uint32_t yields;      // a host with late timers drops its trials first
   uint32_t until_us;    // from the start of each span; 0 for all of it
 };
 
@@ -124,11 +118,7 @@ struct TrialResult {
   uint16_t hold_us;  // for shams too
 };
 
-RIPPLE_INLINE uint32_t HoldOfLane(uint32_t lane) {
-  return lane < kHoldLengths ? kShortestHoldUs + lane * kHoldStepUs
-                             : kLongestHoldUs - (lane - kHoldLengths) % kHoldChoices * kHoldStepUs;
-}
-// The one that single trials use.
+RIPPLE_INLINE uint32_t HoldOfLane(uint32_t lane) { return kShortestHoldUs + lane * kHoldStepUs; }
 RIPPLE_INLINE uint32_t LaneOfHold(uint32_t hold_us) {
   return (hold_us - kShortestHoldUs) / kHoldStepUs % kHoldLengths;
 }
@@ -148,8 +138,6 @@ RIPPLE_INLINE bool LaneReserve(struct Lane* lane, uint32_t hold_us, uint64_t now
 
 // For a reserved lane that gets a hold.
 RIPPLE_INLINE void LaneClaim(struct Lane* lane, uint64_t now) {
-  lane->door = 0;
-  lane->riders = 1;
   lane->claimed_at = now;
   lane->in_flight = 0;
 }
@@ -190,11 +178,6 @@ RIPPLE_INLINE uint32_t OddsOf(const struct Moment* moment, const struct Account*
                unearned ? kTrialChanceScale / (uint32_t)kCreditPerHold : (uint32_t)kTrialMaxOdds);
 }
 
-// A rule for replies can take only its own client's part of the budget, which may be a rare call's only hope.
-RIPPLE_INLINE uint32_t LeftForPulses(const struct Moment* moment, const struct Account* account) {
-  return moment->rule.yields ? account->wanted : moment->kind == kTrialOnRequest ? account->reserved : 0;
-}
-
 // The coin is read only once nothing can stop a hold, so neither the trial nor its length depends on it. A
 // mark is charged, and takes a lane. `credit` is the client's. Accounts that share an injector may run at the
 // same time.
@@ -207,10 +190,8 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
   }
   const uint32_t longest_us = Least(moment->rule.longest_hold_us, LongestHoldOn(injector));
   if (now.steady >= injector->lease_until || longest_us < kShortestHoldUs) return TrialRefused(kTrialNoLease);
-  struct Load needed = moment->cost;
-  if (now.steady < account->reserved_until) needed.requests += LeftForPulses(moment, account);
   if (now.steady < injector->not_before || !CreditCovers(*credit, moment->cost.requests) ||
-      !AccountCovers(account, now, moment->rule.budget_ppm, needed)) {
+      !AccountCovers(account, now, moment->rule.budget_ppm, moment->cost)) {
     return TrialRefused(kTrialNoBudget);
   }
   const uint32_t hold_us = TakeLane(injector, longest_us, (uint32_t)(moment->random >> 32), now.steady);
@@ -223,7 +204,6 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
     return result;
   }
   AccountCharge(account, credit, moment->cost);
-  account->single_holds += !moment->rule.yields;
   LaneClaim(lane, now.steady);
   result.outcome = kTrialMarked;
   return result;

@@ -30,7 +30,8 @@ constexpr double kNatsForProof = 16;
 constexpr double kMostInformation = 3;
 // Long holds are for tests that gain this much from them.
 constexpr double kWorthLongHolds = 1.5;
-// Other tests come before pulses if they need no longer than they have waited, within these limits.
+// Other tests keep their trials on a host with late timers if they need no longer than they have waited,
+// within these limits.
 constexpr Micros kQuickTest = 3 * kMinute;
 constexpr Micros kSlowTest = kHour;
 // Values are compared in steps of this factor.
@@ -67,8 +68,7 @@ bool IsUrgent(const Need& need, double nats_per_s) {
   return KindOf(need.claim) == ClaimKind::kCalls && need.age < kYouth && TimeNeeded(nats_per_s) <= kQuickTest;
 }
 
-// The budget goes first to what is nearest a verdict. Most pairs that pulses can prove are proved early, so a
-// call that needs hours lets them go first, at the price of a fiftieth of its day.
+// Where late timers thin the trials, those of the tests that are farthest from a verdict go first.
 bool Yields(const Need& need, double nats_per_s) {
   const Micros time_needed = TimeNeeded(nats_per_s);
   if (KindOf(need.claim) == ClaimKind::kCalls) return need.age < kYouth && time_needed > kSlowTest;

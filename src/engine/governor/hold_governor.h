@@ -52,7 +52,7 @@ class HoldGovernor {
     State state = State::kMeasuring;
     Micros room = 0;         // as Injector::room_us
     double share = 1;        // of the trials that the plan asks for
-    double spare_share = 1;  // in its place for pulses, and for the rules that yield to them
+    double spare_share = 1;  // in its place, for the rules that yield
     bool keep_awake = false;
   };
 

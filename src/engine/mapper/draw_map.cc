@@ -111,13 +111,6 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   for (const HostId id : sources.catalog.HostsOf(service)) {
     const HostTraffic& host = sources.inventory.host(id);
     if (host.summarized < sources.now - kLongestUnsummarized) continue;
-    if (const std::optional<Micros> error = sources.dependencies.spans().WrongClock(id)) {
-      return Diagnosis{
-          fmt::format("the clock of {} is {} ms from the other hosts', so pulses can't use that host",
-                      sources.catalog.host(id).name(),
-                      Rounded(static_cast<double>(std::abs(*error)) / kMillisecond)),
-          "Synchronize that clock to within 10 ms, as chrony does. Calls are proved meanwhile."};
-    }
     reporting = true;
     has_messages |= ShowsAnswers(host.sensor);
     if (host.tick_us > kCoarsestTickUs) continue;
@@ -325,7 +318,6 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
   } else if (section == SectionOfService(id)) {
     ListClaims(sources, sources.claims, id, map);
     ListClaims(sources, sources.dependencies.claims(), id, map);
-    sources.dependencies.ListBounds(sources.catalog, id, map);
     ListUnexplained(sources, section, map);
     ListService(sources, id, map);
   } else {

@@ -61,7 +61,6 @@ struct Mapper::State {
     if (catalog) Reconsider(identities.FollowCatalog(*catalog, *next, last_round.value_or(0)), 0);
     if (catalog) {
       const Micros now = last_round.value_or(0);
-      dependencies.FollowCatalog(*catalog, *next, now);
       for (const ServiceId service : identities.NoteLostAddresses(*catalog, *next, now))
         inventory.DoubtNewClients(service, now);
     }
@@ -86,7 +85,6 @@ struct Mapper::State {
     const LeaseChanges changes = CompareLeases(*catalog, *next);
     inventory.FollowLeases(*catalog, *next, changes.hosts);
     stays.FollowLeases(*catalog, *next, changes.services, inventory);
-    if (!changes.services.empty()) dependencies.FollowCatalog(*catalog, *next, last_round.value_or(0));
     catalog = std::move(next);
     heirs.emplace(catalog);
     identities.ForgetLeftHosts(*catalog);
@@ -232,7 +230,7 @@ struct Mapper::State {
       if (KindOf(key) != ClaimKind::kCalls) continue;
       for (const HostId host : catalog->HostsOf(FromOf(key))) sections.Add(SectionOfHost(host));
     }
-    for (const ServiceId service : dependencies.TakeChanged(*catalog)) {
+    for (const ServiceId service : dependencies.TakeChanged()) {
       sections.Add(SectionOfService(service));
       pace.Ask(VersionPace::kLater);
     }
@@ -324,20 +322,6 @@ std::vector<Absorption> Mapper::AbsorbAll(std::span<const pb::HostReport> report
   return outcomes;
 }
 
-void Mapper::AddSums(SpanId span, HostId host, ServiceId service, std::string sums) {
-  state_->dependencies.spans().AddSums(span, host, service, std::move(sums), state_->last_round.value_or(0));
-}
-
-void Mapper::AddTrials(const std::string& trials) {
-  state_->dependencies.spans().AddTrials(trials, state_->last_round.value_or(0));
-}
-
-void Mapper::BetBetweenRounds() {
-  State& state = *state_;
-  if (state.last_round)
-    state.dependencies.BetBetweenRounds(*state.catalog, state.identities, *state.last_round);
-}
-
 Micros Mapper::LastHeard(HostId host) const { return state_->inventory.host(host).heard; }
 
 SpanId Mapper::LastAbsorbed(HostId host) const {
@@ -346,23 +330,15 @@ SpanId Mapper::LastAbsorbed(HostId host) const {
 
 RoundResult Mapper::Decide(Micros now) {
   State& state = *state_;
-  for (HostId host = 0; !state.last_round && host < state.catalog->host_count(); ++host) {
-    if (LastAbsorbed(host) >= 0) state.dependencies.spans().Await(host, LastAbsorbed(host), now);
-  }
   state.last_round = now;
   state.inventory.former_nodes().Follow(state.options.node_sockets, now);
   state.inventory.FollowHosts(*state.catalog, now);
   RoundResult result;
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.ReviewIfDue(now, result.tests);
-  state.dependencies.Decide({.catalog = *state.catalog,
-                             .policy = state.policy,
-                             .inventory = state.inventory,
-                             .identities = state.identities,
-                             .now = now},
-                            state.planner, result.tests);
-  result.shed_spans = state.dependencies.TakeShedSpans();
-  result.trials = state.dependencies.TakeTrials();
+  state.dependencies.Decide(
+      {.catalog = *state.catalog, .inventory = state.inventory, .identities = state.identities, .now = now},
+      result.tests);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.rates_due =

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -27,10 +26,6 @@ struct MapperOptions {
   uint32_t shard = 0;
   uint32_t shards = 1;
   std::vector<Destination> node_sockets;  // where the cluster's own nodes listen
-  // The pulses' coins follow from it, so it must be drawn afresh for each mapper. Without one, nothing
-  // pulses.
-  std::optional<std::array<uint64_t, 2>> pulse_secret;
-  bool sums_apart = false;  // from their reports, by AddSums()
 };
 
 // What one round decided.
@@ -45,8 +40,6 @@ struct RoundResult {
   std::vector<PlanShare> shares;
   std::vector<pb::HostPlan> plans;  // Round() makes these of the shares
   std::vector<pb::Briefing> briefings;
-  std::vector<std::string> trials;  // for every other shard's AddTrials()
-  uint32_t shed_spans = 0;          // whose pulses went untested, for lack of time between rounds
 };
 
 // What became of one report.
@@ -82,11 +75,6 @@ class Mapper {
   bool Absorb(const pb::HostReport& report);
   // The same for many, in order. Returns an entry for each report.
   std::vector<Absorption> AbsorbAll(std::span<const pb::HostReport> reports);
-  // As in PulseSpans.
-  void AddSums(SpanId span, HostId host, ServiceId service, std::string sums);
-  void AddTrials(const std::string& trials);
-  // Makes the bets on pulses that are due, so that no round has to. It concludes nothing.
-  void BetBetweenRounds();
   // -1 if nothing of this host has been counted.
   SpanId LastAbsorbed(HostId host) const;
   // When that span ended, allowing for how late the host usually is, as by a slow clock.

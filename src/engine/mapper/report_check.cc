@@ -65,8 +65,8 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     for (const pb::HostSummary::Source& source : summary->sources()) service(source.service());
   }
   for (const pb::IdentityDoubt& doubt : report.doubts()) service(doubt.service());
-  for (const pb::HostPulses::Instance& instance : report.pulses().instances()) service(instance.service());
-  for (const pb::HostPulses::Calls& calls : report.pulses().calls()) {
+  for (const pb::HostCalls::Instance& instance : report.calls().instances()) service(instance.service());
+  for (const pb::HostCalls::Calls& calls : report.calls().calls()) {
     for (const auto* ids : {&calls.callers(), &calls.callees()}) {
       for (const ServiceId id : *ids) {
         if (id != kNoService) service(id);

@@ -30,17 +30,6 @@ pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard) 
   return share;
 }
 
-pb::HostPulses ShareOf(const pb::HostPulses& whole, Shard shard) {
-  pb::HostPulses share;
-  if (whole.has_clock_ahead_us()) share.set_clock_ahead_us(whole.clock_ahead_us());
-  *share.mutable_calls() = whole.calls();
-  *share.mutable_clients() = whole.clients();
-  for (const pb::HostPulses::Instance& instance : whole.instances()) {
-    if (shard.Has(instance.service())) *share.add_instances() = instance;
-  }
-  return share;
-}
-
 pb::HealthPeriod ShareOf(const pb::HealthPeriod& whole, Shard shard) {
   pb::HealthPeriod share;
   share.set_start_us(whole.start_us());
@@ -70,7 +59,7 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
           shard.Has(doubt.service()))
         *part.add_doubts() = doubt;
     }
-    if (report.has_pulses()) *part.mutable_pulses() = ShareOf(report.pulses(), shard);
+    if (report.has_calls()) *part.mutable_calls() = report.calls();
     if (report.has_summary()) *part.mutable_summary() = ShareOf(report.summary(), report.host(), shard);
     if (report.has_sightings()) *part.mutable_sightings() = ShareOf(report.sightings(), report.host(), shard);
     if (report.has_health()) *part.mutable_health() = ShareOf(report.health(), shard);

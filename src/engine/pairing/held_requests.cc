@@ -65,10 +65,8 @@ float NatsOfShift(std::span<const float> sorted, float latency, float shift) {
 
 Holds HoldsOn(const Channel& channel) {
   Holds holds;
-  for (const std::vector<Trial>* trials : {&channel.trials, &channel.pulsed}) {
-    for (const Trial& trial : *trials) {
-      if (trial.coin.marked) holds[{trial.at, trial.name}] = trial.coin.held_us;
-    }
+  for (const Trial& trial : channel.trials) {
+    if (trial.coin.marked) holds[{trial.at, trial.name}] = trial.coin.held_us;
   }
   return holds;
 }

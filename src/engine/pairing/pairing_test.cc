@@ -21,7 +21,7 @@ class Talk : public testing::Test {
     return holds_ && random_() % 50 == 0 ? Hold(at) : at;
   }
   Micros Hold(Micros at) {
-    ChannelAt(at).pulsed.push_back({.at = MessageAt(at).at, .coin = {.marked = true, .held_us = 2500}});
+    ChannelAt(at).trials.push_back({.at = MessageAt(at).at, .coin = {.marked = true, .held_us = 2500}});
     return at + 2500;
   }
   Micros Server(Micros at, bool watched = true) {

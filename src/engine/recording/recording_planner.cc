@@ -10,9 +10,9 @@
 namespace ripplemap {
 namespace {
 
-// An agent's sums begin without laws, so a service doesn't change sides with each burst.
+// An agent's timers must learn each connection anew, so a service doesn't change sides with each burst.
 constexpr SpanId kLifeOfBusy = 10 * kMinute / kSpanLength;
-// A key that was forgotten costs one span's samples, and that callee's part in its sums.
+// A key that was forgotten costs one span's samples, and that callee's latencies.
 constexpr SpanId kLifeOfKey = kHour / kSpanLength;
 constexpr SpanId kSpansBetweenSweeps = kMinute / kSpanLength;
 // A client that dials a new port for each call, as with passive FTP, would have no bound.
@@ -44,17 +44,11 @@ void RecordingPlanner::Forget(SpanId now) {
     return is_old(entry) || (entry.second.is_jobs && entry.second.busy_until < now);
   });
   for (auto& [key, group] : groups_) absl::erase_if(group.servers, is_old);
-  absl::erase_if(unix_until_, [&](const auto& entry) { return entry.second < now; });
 }
 
 void RecordingPlanner::Add(const HostSpan& span) {
   if (std::exchange(now_, span.span) / kSpansBetweenSweeps != span.span / kSpansBetweenSweeps) Forget(now_);
   for (const KeyedRoute& route : span.routes) Note(route, span);
-  for (const OtherTraffic& other : span.other) {
-    if (other.kind != OtherTraffic::Kind::kUnix) continue;
-    for (const ServiceId caller : span.owners.at(other.owner).services)
-      unix_until_[caller] = now_ + kLifeOfBusy;
-  }
 
   busy_.clear();
   bool has_shared_port = false;
@@ -153,15 +147,16 @@ class RecordingPlanner::Draft {
   std::map<ServiceId, std::pair<std::set<uint32_t>, std::set<uint32_t>>> rests_;  // owners and keys
 };
 
-pb::Recording RecordingPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
-                                     const std::set<ServiceId>& timed) const {
+pb::Recording RecordingPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes) const {
   Draft draft(*this, wishes);
   for (const auto& [key, group] : groups_) draft.Add(group);
   pb::Recording recording = draft.Finish(briefing);
   for (const ServiceId service : busy_) {
-    if (!timed.contains(service)) continue;
-    recording.add_summed(service);
-    if (unix_until_.contains(service)) recording.add_over_unix(service);
+    const auto may_be_its_call = [&](const pb::Recording::Channel& channel) {
+      return !channel.inbound() &&
+             (channel.callers().empty() || std::ranges::count(channel.callers(), service) > 0);
+    };
+    if (std::ranges::any_of(recording.channels(), may_be_its_call)) recording.add_timed_services(service);
   }
   return recording;
 }

@@ -12,19 +12,16 @@
 namespace ripplemap {
 
 // The analyzer's side of a Recording. It remembers how the catalog has named one host's traffic, and asks the
-// agent to sum the busy services itself, and to ship only samples of what no open test reads.
+// agent to time the busy services' calls itself, and to ship only samples of what no open test reads.
 class RecordingPlanner {
  public:
-  // With more requests than this in a span, a channel's sums by slot and a sample are smaller than its
+  // With more requests than this in a span, a channel's latencies and a sample are smaller than its
   // messages.
   static constexpr uint32_t kBusy = 128;
 
   void Add(const HostSpan& span);
-  // The services that have lately had a busy channel.
-  const std::set<ServiceId>& busy() const { return busy_; }
-  // `wishes` are those of the host's tests. Of the busy services, the agent sums those in `timed`.
-  pb::Recording Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
-                     const std::set<ServiceId>& timed) const;
+  // `wishes` are those of the host's tests.
+  pb::Recording Plan(const pb::Briefing& briefing, const pb::Wishes& wishes) const;
 
  private:
   struct Server {
@@ -46,8 +43,7 @@ class RecordingPlanner {
   void Forget(SpanId now);
 
   absl::flat_hash_map<uint32_t, Group> groups_;
-  absl::flat_hash_map<ServiceId, SpanId> unix_until_;
-  std::set<ServiceId> busy_;
+  std::set<ServiceId> busy_;  // the services that have lately had a busy channel
   SpanId now_ = 0;
 };
 

@@ -6,14 +6,14 @@ namespace ripplemap {
 namespace {
 
 // For each request. A rare call to a service with many instances has a new address nearly every time. Leaving
-// it out of its stream proves nothing, and lowers a gain by at most this.
+// it out hardly moves the latencies.
 constexpr double kMostUnnamedCalls = 0.002;
 
 }  // namespace
 
 RouteNames::RouteNames(std::string bytes) : bytes_(std::move(bytes)) {
   if (!recording_.ParseFromString(bytes_)) recording_.Clear();
-  summed_.insert(recording_.summed().begin(), recording_.summed().end());
+  timed_.insert(recording_.timed_services().begin(), recording_.timed_services().end());
   for (const pb::Recording::Channel& channel : recording_.channels()) {
     for (const uint32_t key : channel.keys()) channels_[key] = &channel;
   }
@@ -25,16 +25,16 @@ const pb::Recording::Channel* RouteNames::Find(const RouteKeys& keys) const {
   return found == channels_.end() ? nullptr : found->second;
 }
 
-bool RouteNames::IsSummed(const pb::Recording::Channel* channel) const {
-  if (channel == nullptr || channel->service() == kNoService || summed_.empty()) return false;
-  if (channel->inbound()) return IsSummed(channel->service());
+bool RouteNames::IsTimed(const pb::Recording::Channel* channel) const {
+  if (channel == nullptr || channel->inbound() || channel->service() == kNoService || timed_.empty())
+    return false;
   return channel->callers().empty() ||
-         std::ranges::any_of(channel->callers(), [&](ServiceId caller) { return IsSummed(caller); });
+         std::ranges::any_of(channel->callers(), [&](ServiceId caller) { return IsTimed(caller); });
 }
 
 std::optional<std::set<ServiceId>> RouteNames::Check(const HostSpan& span) const {
   std::set<ServiceId> lacking;
-  if (summed_.empty()) return lacking;
+  if (timed_.empty()) return lacking;
   absl::flat_hash_map<ServiceId, double> room;  // for calls without names
   for (const KeyedRoute& route : span.routes) {
     const pb::Recording::Channel* named = Find(route.keys);
@@ -43,12 +43,10 @@ std::optional<std::set<ServiceId>> RouteNames::Check(const HostSpan& span) const
     if (named != nullptr && named->inbound() == route.inbound && named->service() == route.service &&
         std::ranges::equal(named->callers(), callers) && !IsJobs(route, span))
       continue;
-    if (IsSummed(named)) return std::nullopt;
-    if (route.service == kNoService) continue;
-    // Calls would have been shared out among the wrong requests.
-    if (route.inbound) lacking.insert(route.service);
-    for (const ServiceId caller : summed_) {
-      if (!route.inbound && (route.owner == kUnknownOwner || std::ranges::count(callers, caller) > 0))
+    if (IsTimed(named)) return std::nullopt;
+    if (route.service == kNoService || route.inbound) continue;
+    for (const ServiceId caller : timed_) {
+      if (route.owner == kUnknownOwner || std::ranges::count(callers, caller) > 0)
         room[caller] -= route.requests;
     }
   }

@@ -24,19 +24,19 @@ class RouteNames {
   const pb::Recording& recording() const { return recording_; }
   // Null if it is in none.
   const pb::Recording::Channel* Find(const RouteKeys& keys) const;
-  bool IsSummed(ServiceId service) const { return summed_.contains(service); }
-  // Whether some service's sums read it.
-  bool IsSummed(const pb::Recording::Channel* channel) const;
+  bool IsTimed(ServiceId service) const { return timed_.contains(service); }
+  // Whether the agent times its calls.
+  bool IsTimed(const pb::Recording::Channel* channel) const;
 
-  // Holds these names against the catalog's, which the span has. Returns nothing if the sums read any traffic
-  // under a wrong name. Otherwise it returns the services whose sums lack too much traffic, because it had no
-  // name yet.
+  // Holds these names against the catalog's, which the span has. Returns nothing if the agent has timed any
+  // calls under a wrong name. Otherwise it returns the services whose times lack too many calls, because
+  // those had no name yet.
   std::optional<std::set<ServiceId>> Check(const HostSpan& span) const;
 
  private:
   std::string bytes_;
   pb::Recording recording_;
-  std::set<ServiceId> summed_;
+  std::set<ServiceId> timed_;
   absl::flat_hash_map<uint32_t, const pb::Recording::Channel*> channels_;
 };
 

@@ -151,7 +151,6 @@ struct Channel {
   std::vector<Message> replies;
   // On the requests of an inbound channel. In 0.3.0's batches, also on the replies of an outbound one.
   std::vector<Trial> trials;
-  std::vector<Trial> pulsed;  // the requests that pulses held
 };
 
 constexpr uint32_t ConnectionName(HostId server, uint16_t client_port) { return server << 16 | client_port; }
@@ -181,8 +180,7 @@ struct HostSpan {
   std::set<UnlistedServer> unlisted_servers;
   // The services elsewhere that it called from addresses that the catalog lacks, with those addresses.
   std::set<std::pair<ServiceId, Address>> unlisted_sources;
-  std::string pulses;              // a serialized pb::HostPulses, from its agent
-  Offset first_slot_at = 0;        // when the span's first slot began
+  std::string notes;               // a serialized pb::AgentNotes, from its agent
   std::vector<KeyedRoute> routes;  // of all its agent's records of messages
 };
 

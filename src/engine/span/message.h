@@ -18,7 +18,8 @@ enum class Sensor : uint8_t {
 // Microseconds by the host's record clock, from that clock's reading at the start of the span.
 using Offset = int32_t;
 
-// In a batch, these odds mark a request that a pulse held. That was no trial of its own.
+// In a batch from 0.5.0 or earlier, these odds mark a request that was held with all others of a 20 ms slot.
+// That was no trial of its own.
 inline constexpr uint16_t kOddsOfPulse = UINT16_MAX;
 
 // A swap's coin is fair.

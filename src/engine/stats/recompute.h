@@ -12,6 +12,7 @@ inline constexpr uint32_t kTestRecordFormat = 4;
 
 // The values of TestRecord::grounds.
 inline constexpr std::string_view kUnconfirmed = "unconfirmed";
+inline constexpr std::string_view kUnawaited = "unawaited";
 inline constexpr std::string_view kWithdrawn = "withdrawn";
 inline constexpr std::string_view kRetired = "retired";
 

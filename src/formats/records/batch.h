@@ -227,7 +227,7 @@ struct Batch {
   // Completed connections, counted and not listed. DecodeForAnalysis may fill this instead of `flows`.
   std::vector<CensusRecord> counted_flows;
   std::vector<CensusRecord> counted_refusals;  // likewise
-  std::string pulses;  // a serialized pb::HostPulses. Those of a piece's batches are read end to end
+  std::string notes;  // a serialized pb::AgentNotes. Those of a piece's batches are read end to end
   // Set in reading a batch of an agent from 0.4.0 or earlier. Such a one marks no requests, and records no
   // connection as failed unless it is reset.
   bool old_agent = false;

@@ -38,9 +38,7 @@ struct ChannelDraft {
     channel.requests = MergeByTime<Message>(requests);
     channel.replies = MergeByTime<Message>(replies);
     channel.trials = MergeByTime<Trial>(trials);
-    const auto is_pulsed = [](const Trial& trial) { return trial.coin.odds == kOddsOfPulse; };
-    std::ranges::copy_if(channel.trials, std::back_inserter(channel.pulsed), is_pulsed);
-    std::erase_if(channel.trials, is_pulsed);
+    std::erase_if(channel.trials, [](const Trial& trial) { return trial.coin.odds == kOddsOfPulse; });
     CutAt(channel.recorded_until, channel);
     return std::move(channel);
   }

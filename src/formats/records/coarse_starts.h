@@ -7,12 +7,12 @@
 
 namespace ripplemap {
 
-// It stands in the place of the pulses, which an exporter has none of. To earlier releases it is an unknown
+// It stands in the place of the notes, which an exporter has none of. To earlier releases it is an unknown
 // field of those, number 1000.
 inline constexpr std::string_view kCoarseStarts = "\xc0\x3e\x01";
 
 inline bool HasCoarseStarts(const Batch& batch) {
-  return batch.header.source == Source::kExporter && batch.pulses == kCoarseStarts;
+  return batch.header.source == Source::kExporter && batch.notes == kCoarseStarts;
 }
 
 // Passes the batches on to `sink`, marked if they are `coarse`.
@@ -20,7 +20,7 @@ inline PieceWriter::Sink MarkingCoarseStarts(bool coarse, const PieceWriter::Sin
   if (!coarse) return sink;
   return [sink](const std::string& batch) {
     EncodedRecords records = TakeApartBatch(batch);
-    records.pulses = kCoarseStarts;
+    records.notes = kCoarseStarts;
     sink(AssembleBatch(CheckHead(batch).header, records));
   };
 }

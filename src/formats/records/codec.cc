@@ -36,7 +36,7 @@ struct Head {
   uint64_t census_table_bytes = 0;
   uint64_t owner_table_bytes = 0;
   uint64_t trace_table_bytes = 0;
-  uint64_t pulse_bytes = 0;
+  uint64_t note_bytes = 0;
   std::string_view reply_tables;
 
   StoredRows Rows(std::string_view bytes, size_t count) const {
@@ -142,7 +142,7 @@ Head ReadHead(std::string_view bytes) {
     head.census_table_bytes = in.GetNumber();
     head.owner_table_bytes = in.GetNumber();
   }
-  if (prefix.version >= '3') head.pulse_bytes = in.GetNumber();
+  if (prefix.version >= '3') head.note_bytes = in.GetNumber();
   if (prefix.version >= '4') head.trace_table_bytes = in.GetNumber();
   head.reply_tables = in.Rest();
   CheckLimits(summary.header, summary);
@@ -208,7 +208,7 @@ Batch Decode(std::string_view bytes, bool for_analysis, std::vector<FlowCount>* 
   const Head head = ReadWhole(bytes);
   const BatchSummary& summary = head.summary;
   std::string_view body = bytes.substr(summary.head_bytes);
-  Batch batch{.header = summary.header, .pulses = std::string(TakeBytes(body, head.pulse_bytes))};
+  Batch batch{.header = summary.header, .notes = std::string(TakeBytes(body, head.note_bytes))};
   const StoredRows flows = head.Rows(TakeBytes(body, head.flow_table_bytes), summary.flows);
   if (outline != nullptr) {
     *outline = OutlineFlows(flows);
@@ -258,7 +258,7 @@ EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> mo
           .owner_table = EncodeOwners(batch.owners),
           .trace_table = EncodeTraces(batch),
           .channel_table = has_channel_table ? EncodeChannels(batch.channels) : "",
-          .pulses = batch.pulses};
+          .notes = batch.notes};
 }
 
 std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& records) {
@@ -275,13 +275,13 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
   fields.PutNumber(records.census_table.size());
   fields.PutNumber(records.owner_table.size());
   // The oldest format that can hold it, so that a collector that has yet to be upgraded takes what it can.
-  Prefix prefix{.version = !records.trace_table.empty() ? '4' : !records.pulses.empty() ? '3' : '2'};
-  if (prefix.version >= '3') fields.PutNumber(records.pulses.size());
+  Prefix prefix{.version = !records.trace_table.empty() ? '4' : !records.notes.empty() ? '3' : '2'};
+  if (prefix.version >= '3') fields.PutNumber(records.notes.size());
   if (prefix.version >= '4') fields.PutNumber(records.trace_table.size());
 
   std::string bytes = std::string(sizeof prefix, '\0') + std::move(fields).Finish() + records.reply_tables;
   prefix.head_bytes = bytes.size();
-  bytes.append(records.pulses).append(records.flow_table).append(records.census_table);
+  bytes.append(records.notes).append(records.flow_table).append(records.census_table);
   bytes.append(records.owner_table).append(records.trace_table).append(records.channel_table);
   if (bytes.size() > kMaxBatchBytes) {
     throw Error("a batch has {} bytes, and the limit is {}", bytes.size(), kMaxBatchBytes);
@@ -298,7 +298,7 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
 EncodedRecords TakeApartBatch(std::string_view bytes) {
   const Head head = ReadWhole(bytes);
   std::string_view body = bytes.substr(head.summary.head_bytes);
-  const std::string_view pulses = TakeBytes(body, head.pulse_bytes);
+  const std::string_view notes = TakeBytes(body, head.note_bytes);
   return {.counts = static_cast<const RecordCounts&>(head.summary),
           .reply_tables = std::string(head.reply_tables),
           .flow_table = std::string(TakeBytes(body, head.flow_table_bytes)),
@@ -306,7 +306,7 @@ EncodedRecords TakeApartBatch(std::string_view bytes) {
           .owner_table = std::string(TakeBytes(body, head.owner_table_bytes)),
           .trace_table = std::string(TakeBytes(body, head.trace_table_bytes)),
           .channel_table = std::string(body),
-          .pulses = std::string(pulses)};
+          .notes = std::string(notes)};
 }
 
 std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> more_flows) {

@@ -42,7 +42,7 @@ struct EncodedRecords {
   std::string owner_table;
   std::string trace_table;
   std::string channel_table;
-  std::string pulses;
+  std::string notes;
 };
 EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> more_flows = {});
 std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& records);

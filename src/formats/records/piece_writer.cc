@@ -121,8 +121,8 @@ void PieceWriter::Add(FlowChannel channel) {
   }
 }
 
-void PieceWriter::AddPulses(std::string_view pulses) {
-  if (Reserve(kRecordBytes + pulses.size())) batch_.pulses += pulses;
+void PieceWriter::AddNotes(std::string_view notes) {
+  if (Reserve(kRecordBytes + notes.size())) batch_.notes += notes;
 }
 
 void PieceWriter::Flush() {
@@ -141,7 +141,7 @@ void PieceWriter::Flush() {
   batch_.channels.clear();
   batch_.traces.clear();
   batch_.followed.clear();
-  batch_.pulses.clear();
+  batch_.notes.clear();
 }
 
 void PieceWriter::Close(Seal seal) {

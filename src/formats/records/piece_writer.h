@@ -33,8 +33,8 @@ class PieceWriter {
   void Add(FollowedRecord record);
   // The channel's starts must stay where they are until the next Flush or Close.
   void Add(FlowChannel channel);
-  // A part of Batch::pulses that can be parsed by itself.
-  void AddPulses(std::string_view pulses);
+  // A part of Batch::notes that can be parsed by itself.
+  void AddNotes(std::string_view notes);
 
   // Sends what has been added, if anything has. Batches of under a thousand records or so cost more a record.
   void Flush();

@@ -64,7 +64,7 @@ class SpanBuilder {
       AddChannels();
     }
     for (const Batch& batch : batches_) {
-      if (batch.header.source != Source::kExporter) result_.pulses += batch.pulses;
+      if (batch.header.source != Source::kExporter) result_.notes += batch.notes;
     }
     AddCensus();
     AddUncountedPools();

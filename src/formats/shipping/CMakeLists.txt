@@ -1,1 +1,1 @@
-ripple_library(shipping DEPS records engine_analyzer TEST_DEPS records_testing)
+ripple_library(shipping DEPS records engine_health engine_recording TEST_DEPS engine_analyzer records_testing)

@@ -10,15 +10,14 @@
 namespace ripplemap {
 namespace {
 
-constexpr size_t kMostBytesOfPart = kMaxBatchBytes / 2;
+constexpr size_t kMostBytesOfNotes = kMaxBatchBytes / 2;
 
-// What the sums of one span read.
+// The calls of one span that are to be timed.
 struct Kept {
   SpanId span = 0;
   Sensor sensor = Sensor::kOwners;
   std::shared_ptr<const RouteNames> names;
   std::map<const pb::Recording::Channel*, std::vector<ChannelRecord>> records;
-  std::set<const pb::Recording::Channel*> outside;  // with calls to servers that are no service
 
   HostSpan Merge() const;
 };
@@ -33,21 +32,12 @@ HostSpan Kept::Merge() const {
   for (const pb::Recording::Channel& named : names->recording().channels()) {
     const auto found = records.find(&named);
     if (found == records.end()) continue;
-    ChannelDraft draft{
-        .channel = {.inbound = named.inbound(), .service = named.service(), .owner = add_owner(named)}};
+    ChannelDraft draft{.channel = {.service = named.service(), .owner = add_owner(named)}};
     for (const ChannelRecord& record : found->second) {
-      // Sums only tell peers apart.
-      const Address& peer = record.inbound ? record.client : record.server;
-      draft.Add(record, static_cast<HostId>(XXH3_64bits(&peer, sizeof peer)));
+      // A timer only tells peers apart.
+      draft.Add(record, static_cast<HostId>(XXH3_64bits(&record.server, sizeof record.server)));
     }
     merged.channels.push_back(std::move(draft).Finish());
-  }
-  for (const pb::Recording::Channel* named : outside)
-    merged.other.push_back({.kind = OtherTraffic::Kind::kOutside, .owner = add_owner(*named)});
-  for (const ServiceId service : names->recording().over_unix()) {
-    merged.other.push_back(
-        {.kind = OtherTraffic::Kind::kUnix, .owner = static_cast<uint32_t>(merged.owners.size())});
-    merged.owners.push_back({.services = {service}});
   }
   return merged;
 }
@@ -77,35 +67,23 @@ std::string TimeCalls(const Kept& kept, const HostSpan& merged, Shipper::Timers&
   for (int place = 0; place < all.size(); ++place) {
     if (!kept.records.contains(&all[place])) continue;
     const Channel& calls = *channel++;
-    if (calls.inbound) continue;
     const std::pair key(calls.service, merged.owners[calls.owner].services);
     (*more.mutable_timed())[place] = (timers[key] = std::move(last[key])).Count(calls, kept.span);
   }
   return more.SerializeAsString();
 }
 
-std::vector<std::string> Sum(const Kept& kept, HostSummer& summer, Shipper::Timers& timers) {
-  const auto& summed = kept.names->recording().summed();
-  const HostSpan merged = kept.Merge();
-  pb::HostPulses all;
-  summer.Sum(merged, 0, {summed.begin(), summed.end()}, all);
-  pb::HostPulses part;
-  part.set_recording(kept.names->bytes() + TimeCalls(kept, merged, timers));
-  // Without its names the detector believes no sums, and makes its own.
-  if (part.ByteSizeLong() > kMostBytesOfPart) return {};
-  std::vector<std::string> parts = {part.SerializeAsString()};
-  for (pb::HostPulses::Instance& instance : *all.mutable_instances()) {
-    part.Clear();
-    *part.add_instances() = std::move(instance);
-    if (part.ByteSizeLong() <= kMostBytesOfPart) parts.push_back(part.SerializeAsString());
-  }
-  return parts;
+std::string NotesOf(const Kept& kept, Shipper::Timers& timers) {
+  pb::AgentNotes notes;
+  notes.set_recording(kept.names->bytes() + TimeCalls(kept, kept.Merge(), timers));
+  // Without them the detector times the calls that were shipped.
+  return notes.ByteSizeLong() > kMostBytesOfNotes ? "" : notes.SerializeAsString();
 }
 
 }  // namespace
 
-Shipper::Summing Shipper::Ship(SpanId span, Sensor sensor, std::span<const OwnerRecord> owners,
-                               std::vector<ChannelRecord>& channels, Offset watched) {
+Shipper::Timing Shipper::Ship(SpanId span, Sensor sensor, std::span<const OwnerRecord> owners,
+                              std::vector<ChannelRecord>& channels, Offset watched) {
   const RouteMaker maker(owners);
   std::vector<KeyedRoute> routes;
   routes.reserve(channels.size());
@@ -121,14 +99,10 @@ Shipper::Summing Shipper::Ship(SpanId span, Sensor sensor, std::span<const Owner
     const RouteKeys& keys = routes[next].keys;
     const Offset end = ends[next++];
     const pb::Recording::Channel* named = kept->names->Find(keys);
-    if (kept->names->IsSummed(named)) {
-      kept->records[named].push_back(TakeWhole(record, end));
-    } else if (named != nullptr && !record.inbound && named->service() == kNoService) {
-      kept->outside.insert(named);
-    }
+    if (kept->names->IsTimed(named)) kept->records[named].push_back(TakeWhole(record, end));
     CutAt(end, record);
   }
-  return [kept, summer = summer_, timers = timers_] { return Sum(*kept, *summer, *timers); };
+  return [kept, timers = timers_] { return NotesOf(*kept, *timers); };
 }
 
 }  // namespace ripplemap

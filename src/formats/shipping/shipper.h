@@ -6,32 +6,30 @@
 #include <span>
 #include <vector>
 
-#include "engine/analyzer/host_summer.h"
 #include "engine/health/call_timer.h"
 #include "engine/recording/thinner.h"
 #include "formats/records/batch.h"
 
 namespace ripplemap {
 
-// Does to a span's records what an agent's plan asks: sums the busy services' latencies from all their
-// messages, and leaves in the records only those that tests need. Not thread-safe.
+// Does to a span's records what an agent's plan asks: times the busy services' calls from all their messages,
+// and leaves in the records only those that tests need. Not thread-safe.
 class Shipper {
  public:
-  // Gives the parts of Batch::pulses, each of which fits in a batch. It may take some tenths of a second, on
-  // any thread. Each span's must have ended before the next one's begins.
-  using Summing = std::function<std::vector<std::string>()>;
+  // Gives a part of Batch::notes that fits in a batch. It may take some tenths of a second, on any thread.
+  // Each span's must have ended before the next one's begins.
+  using Timing = std::function<std::string()>;
   using Timers = std::map<std::pair<ServiceId, std::vector<ServiceId>>, CallTimer>;  // by callee and callers
 
   void SetPlan(const pb::HostPlan& plan) { thinner_.SetPlan(plan); }
   const Thinner& thinner() const { return thinner_; }
 
   // Thins the `channels`, which number the `owners`. The rest is as for Thinner::Cut().
-  Summing Ship(SpanId span, Sensor sensor, std::span<const OwnerRecord> owners,
-               std::vector<ChannelRecord>& channels, Offset watched = kWholeSpan);
+  Timing Ship(SpanId span, Sensor sensor, std::span<const OwnerRecord> owners,
+              std::vector<ChannelRecord>& channels, Offset watched = kWholeSpan);
 
  private:
   Thinner thinner_;
-  std::shared_ptr<HostSummer> summer_ = std::make_shared<HostSummer>();
   std::shared_ptr<Timers> timers_ = std::make_shared<Timers>();
 };
 

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "engine/analyzer/agents_work.h"
 #include "engine/analyzer/host_analyzer.h"
-#include "engine/pulse/wire.h"
 #include "engine/span/claim_key.h"
 #include "engine/span/scatter.h"
 #include "formats/records/codec.h"
@@ -55,7 +55,6 @@ ChannelRecord Exchanges(bool inbound, int other_host, int count, bool awaited = 
                                     i % 7,
                               .name = static_cast<uint32_t>(i)});
     // Nothing is held here, so only a new connection shows that a message is a request.
-    if (!inbound) continue;
     record.requests.back().connection = record.replies.back().connection = i;
     record.requests.back().turn = TurnKind::kOpening;
   }
@@ -71,19 +70,18 @@ class Shipping : public testing::Test {
                 .owners = {{.command = "shop", .listeners = {{.port = kPort}}}},
                 .channels = {Exchanges(true, 2, requests)}};
     for (const auto& [host, count] : calls) batch.channels.push_back(Exchanges(false, host, count, awaited_));
-    pb::HostPulses pulses;
-    pulses.set_clock_ahead_us(0);
-    batch.pulses = pulses.SerializeAsString();
-    for (const std::string& part : shipper_.Ship(span_, Sensor::kOwners, batch.owners, batch.channels)())
-      batch.pulses += part;
+    batch.notes = shipper_.Ship(span_, Sensor::kOwners, batch.owners, batch.channels)();
     shipped_ = batch.channels[0].requests.size();
 
     const Batch read = DecodeForAnalysis(EncodeBatch(batch));
-    const pb::HostReport report =
-        analyzer_.Analyze(*catalog_, briefing_, ResolveHostSpan(*catalog_, 0, span_, {&read, 1}));
-    sums_ = {};
-    EXPECT_LE(report.pulses().instances_size(), 1);
-    for (const auto& instance : report.pulses().instances()) sums_ = UnpackSums(instance.sums()).value();
+    const HostSpan span = ResolveHostSpan(*catalog_, 0, span_, {&read, 1});
+    const AgentsWork work(span);
+    timed_.clear();
+    for (const Channel& channel : span.channels) {
+      if (!channel.inbound && work.TimesOf(channel) != nullptr)
+        timed_[channel.service] = work.TimesOf(channel)->samples();
+    }
+    const pb::HostReport report = analyzer_.Analyze(*catalog_, briefing_, span);
     if (!report.has_wishes()) return;
     pb::HostPlan plan;
     plan.set_channel_limit(kChannelLimit);
@@ -100,10 +98,6 @@ class Shipping : public testing::Test {
       briefing_.add_settled(ClaimOf(kShop, kind, callee));
     std::ranges::sort(*briefing_.mutable_settled());
   }
-  size_t SlotsOf(ServiceId callee) const {
-    const auto found = std::ranges::find(sums_.streams, callee, &CallStream::callee);
-    return found == sums_.streams.end() ? 0 : found->slots.size();
-  }
 
   std::optional<Catalog> catalog_ = CatalogWhere(kStock);
   Shipper shipper_;
@@ -112,22 +106,20 @@ class Shipping : public testing::Test {
   bool awaited_ = false;
   SpanId span_ = 1000;
   size_t shipped_ = 0;
-  SlotSums sums_;
+  std::map<ServiceId, double> timed_;  // the calls whose times the analyzer has from the agent, by callee
 };
 
-TEST_F(Shipping, ABusyServiceIsTimedInEverySlotThoughFewOfItsMessagesAreShipped) {
+TEST_F(Shipping, ABusyServiceHasAllItsCallsTimedThoughFewOfItsMessagesAreShipped) {
   RunSpans(4, kBusy, {{1, kBusy}});
   EXPECT_NEAR(shipped_, kChannelLimit, 2);
-  EXPECT_EQ(SlotsOf(kStock), kSlotsPerSpan);
-  EXPECT_GT(sums_.timed, 0.99 * kBusy);
-  EXPECT_FALSE(sums_.untimed_calls);
+  EXPECT_GE(timed_[kStock], 0.99 * kBusy);
 }
 
-TEST_F(Shipping, AQuietOneIsShippedWholeAndSummedByTheAnalyzer) {
+TEST_F(Shipping, AQuietOneIsShippedWholeAndTimedByTheAnalyzer) {
   Settle(kStock);
   RunSpans(4, 100, {{1, 100}});
   EXPECT_EQ(shipped_, 100);
-  EXPECT_GE(SlotsOf(kStock), 100);
+  EXPECT_THAT(timed_, testing::IsEmpty());
 }
 
 TEST_F(Shipping, ASettledServiceShipsSamplesButForALessonOrAnUnprovedCall) {
@@ -137,7 +129,7 @@ TEST_F(Shipping, ASettledServiceShipsSamplesButForALessonOrAnUnprovedCall) {
   for (int i = 0; i < kSpansForEachLesson; ++i) {
     RunSpan(kBusy, {{1, kBusy}});
     lessons += shipped_ > kSampleLimit + 1 ? 1 : 0;
-    EXPECT_EQ(SlotsOf(kStock), kSlotsPerSpan);
+    EXPECT_GE(timed_[kStock], 0.99 * kBusy);
   }
   EXPECT_EQ(lessons, 1);
   RunSpan(kBusy, {{1, kBusy}, {2, 1}});
@@ -161,25 +153,25 @@ TEST_F(Shipping, ASettledServiceThatWaitsKeepsItsRecordsForTheServicesAbove) {
   }
 }
 
-TEST_F(Shipping, CalleesWithOnePortGetAStreamEach) {
+TEST_F(Shipping, CalleesWithOnePortAreTimedApart) {
   awaited_ = true;
   RunSpans(4, kBusy, {{1, kBusy}, {2, 50}});
-  EXPECT_EQ(SlotsOf(kStock), kSlotsPerSpan);
-  EXPECT_EQ(SlotsOf(kMail), 50);
+  EXPECT_GE(timed_[kStock], 0.99 * kBusy);
+  EXPECT_EQ(timed_[kMail], 50);
 
   RunSpan(kBusy, {{1, kBusy}, {2, 50}, {3, 500}});
-  EXPECT_EQ(sums_.requests, 0) << "the agent has no name yet for the new instance";
+  EXPECT_THAT(timed_, testing::IsEmpty()) << "the agent has no name yet for the new instance";
   RunSpan(kBusy, {{1, kBusy}, {2, 50}, {3, 500}});
-  EXPECT_EQ(SlotsOf(kStock), kSlotsPerSpan);
+  EXPECT_GE(timed_[kStock], 0.99 * kBusy);
 }
 
-TEST_F(Shipping, SumsUnderANameThatTheCatalogNoLongerGivesAreNotBelieved) {
+TEST_F(Shipping, TimesUnderANameThatTheCatalogNoLongerGivesAreNotBelieved) {
   RunSpans(4, kBusy, {{3, kBusy}});
   catalog_.emplace(CatalogWhere(kMail));
   RunSpan(kBusy, {{3, kBusy}});
-  EXPECT_EQ(SlotsOf(kStock), 0);
+  EXPECT_THAT(timed_, testing::IsEmpty());
   RunSpans(3, kBusy, {{3, kBusy}});
-  EXPECT_EQ(SlotsOf(kMail), kSlotsPerSpan);
+  EXPECT_GE(timed_[kMail], 0.99 * kBusy);
 }
 
 TEST(Shipper, ThinsFromItsFirstSpanWithoutAPlan) {

@@ -44,6 +44,7 @@ std::string Inputs(const pb::TestRecord& test) {
 std::string ExplainGrounds(std::string_view grounds) {
   if (grounds == kUnconfirmed)
     return "it may have rested on an older rule or a wrong name, and a new test did not bear it out";
+  if (grounds == kUnawaited) return "its requests were traced, and hardly any still waited for such a call";
   if (grounds == kWithdrawn) return "no sound test supports it, though it may be true";
   if (grounds == kRetired) return "an operator retired one of its services, or all of the caller's hosts";
   return "a newer test showed its absence";
@@ -62,8 +63,9 @@ std::string ExplainTest(const pb::TestRecord& test) {
                        test.catalog() == 0 ? "" : fmt::format(", as of catalog {}", test.catalog()));
   }
   if (test.outcome() == "removed" && test.kind() == "depends") {
-    return fmt::format("Pulses at {} no longer delayed the answers of {}, so the edge was removed.",
-                       test.to(), test.from());
+    return fmt::format(
+        "A newer test found that delays at {} no longer reach the answers of {}, so the edge was removed.",
+        test.to(), test.from());
   }
   if (test.outcome() == "removed") {
     return fmt::format(

@@ -137,8 +137,7 @@ class Agent {
              .server = [this](const Destination& to) { return owners_.Server(to.address, to.port, to.udp); },
              .is_hosts = [this](const Address& address) { return owners_.IsHosts(address); },
              .is_agent = [this](uint32_t id) { return owners_.IsAgent(id); },
-             .other_owners = [this] { return OtherOwners(); },
-             .ahead_of_leader = [this] { return spool_.AheadOfLeader(clocks_.wall_offset); }}),
+             .other_owners = [this] { return OtherOwners(); }}),
         instance_counts_(programs_) {
     Try("capture", [&] { capture_.Run(); });
     found_ = WalkInterfaces(false);

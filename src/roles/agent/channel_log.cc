@@ -22,9 +22,7 @@ TurnKind TurnKindOf(const Event& request) {
 }  // namespace
 
 Coin CoinOf(const Event& event) {
-  return {.odds = event.odds == 0 && event.marked != 0 ? kOddsOfPulse : event.odds,
-          .hold_us = event.hold_us,
-          .marked = event.marked != 0};
+  return {.odds = event.odds, .hold_us = event.hold_us, .marked = event.marked != 0};
 }
 
 ChannelLog::Key ChannelLog::KeyOf(const Event& event) {
@@ -50,7 +48,7 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
                            .udp = event.udp != 0,
                            .owner = event.detail}};
     const Placement placement = place(entry.record);
-    entry.record.recorded_until = placement.summed ? kWholeSpan : placement.needed_until;
+    entry.record.recorded_until = placement.timed ? kWholeSpan : placement.needed_until;
     entry.needed_until = placement.needed_until;
     entry.group_requests = &requests_[placement.group];
     found = channels_.emplace(key, entry).first;

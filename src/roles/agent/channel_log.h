@@ -30,7 +30,7 @@ class ChannelLog {
   struct Placement {
     uint32_t group = 0;                // a wide key, as in RouteKeys
     Offset needed_until = kWholeSpan;  // for shipping
-    bool summed = false;               // later messages are kept too
+    bool timed = false;                // later messages are kept too
   };
   // The `owner` of each record is the kernel's ID of its caller.
   struct Entry {

@@ -6,12 +6,11 @@
 #include <limits>
 #include <utility>
 
-#include "engine/pulse/wire.h"
 #include "formats/records/refusals.h"
 #include "formats/records/route_keys.h"
 #include "formats/records/seal_time.h"
 #include "formats/records/unanswered.h"
-#include "proto/analysis.pb.h"
+#include "proto/recording.pb.h"
 #include "roles/agent/kernel/wire_address.h"
 
 namespace ripplemap {
@@ -85,9 +84,6 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
     case kEventRequest:
     case kEventReply:
       return AddMessage(event, clocks);
-    case kEventSlot:
-    case kEventPulse:
-      return pulses_.Add(event);
     case kEventStart:
       return AddStart(event, clocks);
     case kEventEstablished:
@@ -231,7 +227,7 @@ ChannelLog::Placement Recorder::Place(const ChannelRecord& record, SpanId span) 
   const Thinner& thinner = shipper_.thinner();
   return {.group = keys.wide,
           .needed_until = thinner.NeededUntil(route, earlier.RequestsOf(keys.wide)),
-          .summed = thinner.names()->IsSummed(thinner.names()->Find(keys))};
+          .timed = thinner.names()->IsTimed(thinner.names()->Find(keys))};
 }
 
 void Recorder::AddCensus(OpenConnections open, const ClockReading& clocks) {
@@ -310,7 +306,7 @@ std::vector<ChannelRecord> Recorder::TakeDoubted(SpanId span, const OwnerNumbers
 }
 
 // Owners are looked up last, because they get clearer while their processes run.
-Shipper::Summing Recorder::WriteOwned(SpanId span) {
+Shipper::Timing Recorder::WriteOwned(SpanId span) {
   OpenSpan& open = SpanFor(span);
   std::vector<OwnerRecord> owners;
   std::map<const OwnerRecord*, uint32_t> numbers = {{nullptr, 0}};
@@ -346,8 +342,8 @@ Shipper::Summing Recorder::WriteOwned(SpanId span) {
     std::ranges::move(options_.other_owners(), std::back_inserter(owners));
   if (!owners.empty()) AddGuests(open.called, options_.is_hosts, owners);
 
-  Shipper::Summing summing = shipper_.Ship(span, options_.sensor, owners, channels,
-                                           span == first_span_ ? SinceFirstRequest(channels) : kWholeSpan);
+  Shipper::Timing timing = shipper_.Ship(span, options_.sensor, owners, channels,
+                                         span == first_span_ ? SinceFirstRequest(channels) : kWholeSpan);
   open.writer.SetOwners(std::move(owners));
   for (ChannelRecord& channel : channels) {
     const size_t messages = channel.requests.size() + channel.replies.size();
@@ -358,24 +354,14 @@ Shipper::Summing Recorder::WriteOwned(SpanId span) {
     record.count = count;
     Write(span, record);
   }
-  return summing;
+  return timing;
 }
 
-void Recorder::WritePulses(SpanId span) {
-  const auto logs = pulses_.Take(span, [this](uint64_t time_ns) { return HeldUs(time_ns); });
-  const std::optional<Micros> ahead = options_.ahead_of_leader();
-  const bool partly = options_.ignores_interfaces || has_unhooked_interfaces_;
-  if (!ahead && logs.empty() && !partly) return;
-  if (spool_full_) return Drop(span, logs.size());
-  pb::HostPulses pulses;
-  pulses.set_ignores_interfaces(partly);
-  if (ahead) pulses.set_clock_ahead_us(*ahead);
-  for (const auto& [service, log] : logs) {
-    pb::HostPulses::Instance& instance = *pulses.add_instances();
-    instance.set_service(service);
-    instance.set_log(Pack(log));
-  }
-  SpanFor(span).writer.AddPulses(pulses.SerializeAsString());
+void Recorder::NoteIgnoredInterfaces(SpanId span) {
+  if (!options_.ignores_interfaces && !has_unhooked_interfaces_) return;
+  pb::AgentNotes notes;
+  notes.set_ignores_interfaces(true);
+  SpanFor(span).writer.AddNotes(notes.SerializeAsString());
 }
 
 template <typename Record>
@@ -446,12 +432,12 @@ void Recorder::SealNext() {
     reply.coin.held_us = HeldUs(time_ns);
     Write(span, reply);
   }
-  Shipper::Summing summing = WriteOwned(span);
-  WritePulses(span);
-  const bool takes_time = !shipper_.thinner().names()->recording().summed().empty();
+  Shipper::Timing timing = WriteOwned(span);
+  NoteIgnoredInterfaces(span);
+  const bool takes_time = !shipper_.thinner().names()->recording().timed_services().empty();
   closing_.emplace(
       Closing{std::move(open.writer), open.seal,
-              std::async(takes_time ? std::launch::async : std::launch::deferred, std::move(summing))});
+              std::async(takes_time ? std::launch::async : std::launch::deferred, std::move(timing))});
   if (!takes_time) Close();
   totals_.incomplete_spans += open.seal.lossy() ? 1 : 0;
   last_sealed_ = std::move(open.channels);
@@ -461,14 +447,13 @@ void Recorder::SealNext() {
 }
 
 void Recorder::Poll() {
-  if (closing_ && closing_->sums.wait_for(std::chrono::seconds(0)) == std::future_status::ready) Close();
+  if (closing_ && closing_->notes.wait_for(std::chrono::seconds(0)) == std::future_status::ready) Close();
 }
 
 void Recorder::Close() {
   if (!closing_) return;
-  for (const std::string& part : closing_->sums.get()) {
-    if (!spool_full_ && options_.sensor != Sensor::kConnections) closing_->writer.AddPulses(part);
-  }
+  const std::string notes = closing_->notes.get();
+  if (!spool_full_ && options_.sensor != Sensor::kConnections) closing_->writer.AddNotes(notes);
   closing_->writer.Close(closing_->seal);
   closing_.reset();
 }

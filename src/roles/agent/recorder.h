@@ -18,7 +18,6 @@
 #include "roles/agent/doubted_flows.h"
 #include "roles/agent/kernel/bpf/shared.h"
 #include "roles/agent/kernel/open_connections.h"
-#include "roles/agent/pulse_logs.h"
 
 namespace ripplemap {
 
@@ -42,8 +41,6 @@ class Recorder {
     std::function<bool(uint32_t id)> is_agent;
     // Those to list at each seal, though no record names them. It may be unset.
     std::function<std::vector<OwnerRecord>()> other_owners;
-    // As in Spool, of the injector's clock.
-    std::function<std::optional<Micros>()> ahead_of_leader = [] { return std::nullopt; };
   };
   struct Totals {
     uint64_t records = 0;
@@ -53,7 +50,7 @@ class Recorder {
 
   explicit Recorder(Options options);
 
-  // Takes the plan's rules for thinning and summing.
+  // Takes the plan's rules for thinning and timing.
   void SetPlan(const pb::HostPlan& plan);
   // `clocks` should be recent.
   void Add(const Event& event, const ClockReading& clocks);
@@ -70,8 +67,8 @@ class Recorder {
   // Whether SealNext is due. Every event up to the reading must have been added before it is called.
   bool SealIsDue(const ClockReading& clocks, Micros overdue_by = 0) const;
   SpanId oldest_span() const { return next_seal_.span; }
-  // A span that has sums to make gets them on another thread, and its last batch goes out with a later
-  // Poll().
+  // A span whose calls are to be timed has that done on another thread, and its last batch goes out with a
+  // later Poll().
   void SealNext();
   void Poll();
   // Seals what is open as incomplete, and goes on as another boot: for a stop, or a jump of the span clock.
@@ -105,7 +102,7 @@ class Recorder {
   struct Closing {
     PieceWriter writer;
     Seal seal;
-    std::future<std::vector<std::string>> sums;
+    std::future<std::string> notes;
   };
   // Kept past its span's seal for a while, so that a late repeat of its SYN is known.
   struct OpenFlow {
@@ -139,10 +136,10 @@ class Recorder {
   void Count(SpanId span, CensusRecord record, bool undone = false);
   void WriteFlow(const OpenFlow& flow);
   void WriteReply(SpanId span, const ReplyRecord& reply, uint64_t time_ns);
-  Shipper::Summing WriteOwned(SpanId span);
-  // Waits for the sums of the span that is closing, if there is one.
+  Shipper::Timing WriteOwned(SpanId span);
+  // Waits for the times of the span that is closing, if there is one.
   void Close();
-  void WritePulses(SpanId span);
+  void NoteIgnoredInterfaces(SpanId span);
   // Gives a listed owner's number.
   using OwnerNumbers = std::function<uint32_t(const OwnerRecord*)>;
   std::vector<ChannelRecord> TakeDoubted(SpanId span, const OwnerNumbers& number_of);
@@ -161,7 +158,6 @@ class Recorder {
   SpanId first_span_;  // of this boot
   std::map<SpanId, OpenSpan> spans_;
   DoubtedFlows doubted_;
-  PulseLogs pulses_;
   ChannelLog last_sealed_;  // for its counts
   absl::flat_hash_map<Endpoints, OpenFlow, EndsHash> flows_;
   absl::flat_hash_map<uint32_t, RetiredRefusal> retired_refusals_;  // by sequence number

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "engine/health/call_counts.h"
-#include "engine/pulse/wire.h"
 #include "formats/records/codec.h"
 #include "formats/records/refusals.h"
 #include "formats/records/route_keys.h"
@@ -259,13 +258,12 @@ TEST_F(RecorderTest, AnOwnersBusyChannelsAreThinnedTogetherByTheSpanBefore) {
   EXPECT_EQ(call_through(kSpan + 2).recorded_until, kWholeSpan);
 }
 
-TEST_F(RecorderTest, SumsAreOfAllMessagesThoughFewAreShipped) {
-  const ChannelRecord served = {
-      .server = FromWire(kTuple.server), .server_port = kTuple.server_port, .inbound = true};
+TEST_F(RecorderTest, TimesAllCallsThoughFewAreShipped) {
+  const ChannelRecord called = {.server = FromWire(kTuple.server), .server_port = kTuple.server_port};
   pb::Recording recording;
-  recording.add_summed(0);
-  recording.add_channels()->set_inbound(true);
-  recording.mutable_channels(0)->add_keys(KeyedRouteOf(served, 0).keys.wide);
+  recording.add_timed_services(0);
+  recording.add_channels()->set_service(1);
+  recording.mutable_channels(0)->add_keys(KeyedRouteOf(called, 0).keys.wide);
   pb::HostPlan plan;
   plan.set_channel_limit(10);
   plan.add_recording(recording.SerializeAsString());
@@ -273,10 +271,13 @@ TEST_F(RecorderTest, SumsAreOfAllMessagesThoughFewAreShipped) {
   recorder_.SetPlan(plan);
   for (Micros at = 0; at < 2 * kSpanLength; at += kMillisecond) {
     for (const uint8_t kind : {kEventRequest, kEventReply}) {
+      Tuple tuple = kTuple;
+      tuple.client_port = at / kMillisecond;
       recorder_.Add({.time_ns = Stamp(at + at % 7 + (kind == kEventReply ? 300 : 0)),
-                     .tuple = kTuple,
+                     .tuple = tuple,
                      .kind = kind,
-                     .side = kSideInbound},
+                     .side = kSideOutbound,
+                     .opens = kind == kEventRequest},
                     clocks_);
     }
   }
@@ -284,11 +285,11 @@ TEST_F(RecorderTest, SumsAreOfAllMessagesThoughFewAreShipped) {
 
   const Batch& second = batches_.back();
   ASSERT_EQ(second.header.piece.span, kSpan + 1);
-  EXPECT_EQ(second.channels.at(0).requests.size(), 10);
-  pb::HostPulses pulses;
-  pulses.ParseFromString(second.pulses);
-  ASSERT_EQ(pulses.instances_size(), 1);
-  EXPECT_EQ(UnpackSums(pulses.instances(0).sums()).value().streams.at(0).slots.size(), kSlotsPerSpan);
+  EXPECT_LE(second.channels.at(0).requests.size(), 10);
+  pb::AgentNotes notes;
+  ASSERT_TRUE(notes.ParseFromString(second.notes) && recording.ParseFromString(notes.recording()));
+  EXPECT_EQ(recording.timed().at(0).samples(), kSpanLength / kMillisecond);
+  EXPECT_EQ(recording.timed().at(0).thinned_samples(), 0);
 }
 
 TEST_F(RecorderTest, OnlyTheSpanInWhichItStartedIsIncomplete) {

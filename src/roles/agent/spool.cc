@@ -56,10 +56,6 @@ Uplink::Listener Spool::Listen() {
     const std::scoped_lock lock(mutex_);
     news_.plan_fresh_until = until;
   };
-  listener.on_leader_clock = [this](Micros lead) {
-    const std::scoped_lock lock(mutex_);
-    leader_lead_ = lead;
-  };
   listener.on_first_leader = [this](uint64_t fence) { marker_ = std::jthread(Mark, led_mark_, fence); };
   listener.on_failure = [](const std::string& collector, const std::string& why) {
     LogDebug("leaving a collector", {{"collector", collector}, {"cause", why}});
@@ -76,11 +72,6 @@ Spool::News Spool::TakeNews() {
   News news{std::exchange(news_.plan, std::nullopt), ToMonotonic(news_.plan_fresh_until)};
   if (news_.acknowledged_send) news.acknowledged_send = ToMonotonic(*news_.acknowledged_send);
   return news;
-}
-
-std::optional<Micros> Spool::AheadOfLeader(Micros offset) {
-  const std::scoped_lock lock(mutex_);
-  return leader_lead_ ? std::optional(offset + ToMonotonic(-*leader_lead_)) : std::nullopt;
 }
 
 bool Spool::WaitUntilEmpty(Micros timeout) const {

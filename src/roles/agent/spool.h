@@ -35,9 +35,6 @@ class Spool {
   bool full() const { return bytes() >= limit_bytes_; }
 
   News TakeNews();
-  // How far a clock with that offset from the monotonic one is ahead of the leader's steady clock, once a
-  // collector has told that.
-  std::optional<Micros> AheadOfLeader(Micros offset);
   void SetHealth(pb::AgentHealth health) { uplink_.SetHealth(std::move(health)); }
   // Returns false if batches are still unacknowledged after `timeout`.
   bool WaitUntilEmpty(Micros timeout) const;
@@ -51,7 +48,6 @@ class Spool {
   ReceiptFile receipt_;
   std::mutex mutex_;
   News news_;  // by the uplink's clock
-  std::optional<Micros> leader_lead_;
   EventLoop loop_;
   Uplink uplink_;
 };

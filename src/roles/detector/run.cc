@@ -14,7 +14,6 @@
 #include "roles/detector/rereader.h"
 #include "roles/detector/scanner.h"
 #include "roles/detector/site_watch.h"
-#include "roles/detector/sums_courier.h"
 
 namespace ripplemap {
 namespace {
@@ -22,8 +21,6 @@ namespace {
 constexpr const char* kLeaderPart = "leader";
 constexpr Micros kSyncPause = 250 * kMillisecond;
 constexpr Micros kScanPause = 100 * kMillisecond;
-// Sums are lost for some seconds whenever a shard moves.
-constexpr Micros kPatienceWithSums = kMinute;
 
 // Spans are found by the time of day, so a detector whose clock is far off would find none.
 class CorrectedClock final : public Clock {
@@ -113,19 +110,6 @@ class Detector {
     node_.metrics.SetProblem(kLeaderPart, problem);
   }
 
-  void SendSums() {
-    const std::string failure = courier_.Deliver(workload_.TakeSums());
-    const Micros now = clock_.Steady();
-    if (now - sums_lost_at_ > 3 * kSpanLength) {
-      sums_lost_since_ = now;
-      node_.metrics.SetOutsideProblem("sums", "");
-    }
-    if (failure.empty()) return;
-    sums_lost_at_ = now;
-    if (now - sums_lost_since_ > kPatienceWithSums)
-      node_.metrics.SetOutsideProblem("sums", "some tests of `depends` get no latencies: " + failure);
-  }
-
   size_t threads_ = detector::Pass::ThreadsFor(0);
   std::unique_ptr<tbb::global_control> pool_ =
       std::make_unique<tbb::global_control>(tbb::global_control::max_allowed_parallelism, threads_);
@@ -138,10 +122,6 @@ class Detector {
   detector::Workload workload_{clock_, sites_.size()};
   detector::Scanner scanner_;
   bool has_leader_ = false;
-  detector::SumsCourier courier_{node_.config.controllers(), node_.credentials};
-  Micros sums_lost_at_ = 0;
-  Micros sums_lost_since_ = 0;
-  Repeater sums_thread_{kSyncPause, [this](const std::stop_token&) { SendSums(); }};
   Repeater sync_thread_;
   Repeater scan_thread_;
   std::deque<detector::Rereader> rereaders_;

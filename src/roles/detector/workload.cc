@@ -89,7 +89,6 @@ void Workload::TakeReply(pb::SyncReply reply) {
     hosts_.clear();
     late_.clear();
   }
-  sums_.Follow(reply);
   late_.Follow(reply, reply.term() != term_, clock_.Steady());
   if (timeline) timeline_ = std::move(timeline);
   if (timeline_ && timeline_->newest()->leases() != leases_.catalog()->leases())
@@ -165,7 +164,6 @@ void Workload::Finish(const Cursor& cursor, pb::HostReport report, Portion porti
   host.read_until = clock_.Steady() + read_for;
   host.MarkDone(cursor.site, report.span(), portion, clock_.Steady());
   host.read[cursor.site].NoteTested(report.span());
-  sums_.Collect(report);
   host.reports.push_back(std::move(report));
 }
 

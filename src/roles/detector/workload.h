@@ -16,7 +16,6 @@
 #include "proto/leader.pb.h"
 #include "roles/detector/late_reports.h"
 #include "roles/detector/read_spans.h"
-#include "roles/detector/sums_post.h"
 
 namespace ripplemap::detector {
 
@@ -54,7 +53,6 @@ class Workload {
   // The two halves of one exchange with the leader. A request that gets no reply is simply dropped.
   pb::SyncRequest MakeRequest() const;
   void TakeReply(pb::SyncReply reply);
-  std::vector<SumsPost::Letter> TakeSums() { return sums_.Take(); }
 
   // Without the hosts that have too many reports waiting.
   View view() const { return ViewOf(/*backlogged=*/false); }
@@ -118,7 +116,6 @@ class Workload {
   const Clock& clock_;
   const size_t sites_;
   LeaseBook leases_;  // TakeReply's alone
-  SumsPost sums_{clock_};
   mutable std::mutex mutex_;
   uint64_t lease_serial_ = 0;
   uint64_t term_ = 0;

@@ -9,12 +9,10 @@
 #include <numeric>
 #include <random>
 
-#include "formats/records/route_keys.h"
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/descriptor.h"
 #include "plumbing/base/kernel_clocks.h"
-#include "proto/recording.pb.h"
 #include "tests/agent/rig/bare_datapath.h"
 #include "tests/agent/rig/load_process.h"
 #include "tests/agent/rig/rig.h"
@@ -30,17 +28,6 @@ pb::HostPlan BusyPlan() {
   pb::HostPlan plan = Rig::Plan(kSomeOdds, 0);
   plan.mutable_instances(0)->mutable_on_requests()->set_share(kTrialChanceScale / 10);
   return plan;
-}
-
-// Has the agent sum the service's latencies by slot, as it does while pulses are tested against them.
-pb::Recording Summing() {
-  const ChannelRecord served = {
-      .server = Address::Parse(TestNetwork::kServerV4).value(), .server_port = Rig::kPort, .inbound = true};
-  pb::Recording recording;
-  recording.add_summed(0);
-  recording.add_channels()->set_inbound(true);
-  recording.mutable_channels(0)->add_keys(KeyedRouteOf(served, 0).keys.wide);
-  return recording;
 }
 
 double Median(std::vector<double> values) {
@@ -115,11 +102,9 @@ void MeasurePackets(int connections) {
   for (auto& [kind, values] : nanos) fmt::print("{}: {:.0f} ns\n", kind, mean(values) - timing);
 }
 
-bool MeasureProcess(double rate, Micros duration, bool keep_alive, bool summed) {
+bool MeasureProcess(double rate, Micros duration, bool keep_alive) {
   Rig rig;
-  pb::HostPlan plan = BusyPlan();
-  if (summed) plan.add_recording(Summing().SerializeAsString());
-  rig.collector().SetPlan(plan);
+  rig.collector().SetPlan(BusyPlan());
   rig.StartAgent();
   SleepFor(kSpanLength - SystemClock().Now() % kSpanLength);
   const SpanId first = SpanOf(SystemClock().Now());

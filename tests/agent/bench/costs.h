@@ -12,7 +12,7 @@ void MeasurePackets(int connections);
 
 // The process's CPU and memory under load, with a trial on one request in ten, and whether every request was
 // recorded. Returns false if not.
-bool MeasureProcess(double rate, Micros duration, bool keep_alive, bool summed);
+bool MeasureProcess(double rate, Micros duration, bool keep_alive);
 
 // A saturated Redis's throughput, with and without an agent on its host.
 void MeasureRedis(int rounds);

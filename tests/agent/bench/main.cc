@@ -19,7 +19,6 @@ int main(int argc, char** argv) {
   command->add_option("--cpus", audit.cpus);
   command->add_option("--prompt-clients", audit.prompt_clients);
   command->add_option("--keep-alive", audit.keep_alive);
-  command->add_flag("--pulses", audit.pulses);
   command->add_option("--seed", audit.seed);
   command->callback([&] {
     const ripplemap::FaultAuditResult result = ripplemap::RunFaultAudit(audit);
@@ -35,15 +34,12 @@ int main(int argc, char** argv) {
   double rate = 40000;
   int seconds = 30;
   bool one_shot = false;
-  bool summed = false;
   command = app.add_subcommand("process", "Measure CPU and memory, and count lost records");
   command->add_option("--rate", rate, "Requests a second");
   command->add_option("--seconds", seconds);
   command->add_flag("--one-shot", one_shot, "Open a connection for each request");
-  command->add_flag("--summed", summed, "Have the agent sum the latencies by slot");
   command->callback([&] {
-    if (!ripplemap::MeasureProcess(rate, seconds * ripplemap::kSecond, !one_shot, summed))
-      throw CLI::RuntimeError(1);
+    if (!ripplemap::MeasureProcess(rate, seconds * ripplemap::kSecond, !one_shot)) throw CLI::RuntimeError(1);
   });
 
   int rounds = 21;

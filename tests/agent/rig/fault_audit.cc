@@ -23,7 +23,6 @@ using ripplemesh::VisitNode;
 // Requests take under half of the budget, since they would take each credit before a reply could.
 constexpr uint32_t kRequestOdds = 300;
 constexpr uint32_t kReplyOdds = 6000;
-constexpr uint32_t kPulseOdds = 1300;
 constexpr int kEnoughPrimers = 22;  // two go ahead of each held packet
 constexpr Micros kLease = 50 * kMillisecond;
 constexpr int kKeepAliveWeight = 100;  // a connection then has 50 requests, on average
@@ -85,10 +84,7 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   const CpuLimit limit(options.cpus);
   Rig rig;
   TestNetwork::KeepWireInOrder();
-  pb::HostPlan plan =
-      Rig::Plan(options.pulses ? 0 : kRequestOdds, options.pulses ? kRequestOdds : kReplyOdds);
-  if (options.pulses)
-    *plan.mutable_instances(0)->mutable_pulses() = Rig::PulsePlan(kPulseOdds).instances(0).pulses();
+  const pb::HostPlan plan = Rig::Plan(kRequestOdds, kReplyOdds);
   rig.collector().SetPlan(plan);
   ripplemesh::WireAudit audit(
       {{Rig::kPort, ripplemesh::WireAudit::Protocol{.request_bytes = kLoadRequestBytes}}});

@@ -15,7 +15,6 @@ struct FaultAuditOptions {
   int cpus = 4;                // that everything runs on, and that the timer probe watches
   bool prompt_clients = true;  // see LoadClient
   bool keep_alive = true;      // or else each request has a connection of its own
-  bool pulses = false;         // in place of single trials on requests
   uint64_t seed = 1;
 };
 

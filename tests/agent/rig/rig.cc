@@ -78,14 +78,6 @@ void Rig::LaunchAgent(std::vector<std::string> command) {
   });
 }
 
-pb::HostPlan Rig::PulsePlan(uint32_t odds) {
-  pb::HostPlan plan = Plan(0, 0);
-  pb::PulseOrder& order = *plan.mutable_instances(0)->add_pulses();
-  order.set_odds(odds);
-  order.set_secret("sixteen bytes ok");
-  return plan;
-}
-
 void Rig::StartAgent() {
   const uint64_t last_boot = collector_.health().boot();
   LaunchAgent();

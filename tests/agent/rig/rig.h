@@ -24,9 +24,6 @@ class Rig {
   // Trials on every request and reply, for any of the network's addresses, with these odds in 1/65536.
   static pb::HostPlan Plan(uint32_t request_odds, uint32_t reply_odds);
 
-  // Pulses alone, with these odds.
-  static pb::HostPlan PulsePlan(uint32_t odds);
-
   // In place of this build's, from the next start on.
   void UseProgram(std::string path) { program_ = std::move(path); }
   // Returns once the new agent is marking, if its sensor lets it. Throws Error, quoting its log, if that

@@ -1,272 +1,250 @@
 #include "engine/mapper/gains/call_graph.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
+#include <utility>
 
 namespace ripplemap {
 namespace {
 
 // A host's new analyzer knows only of the calls that it has seen itself, so the rare ones are kept here.
 constexpr Micros kLongestUntold = 6 * kHour;
-constexpr float kFade = 0.95;  // each minute
-constexpr uint64_t kFadesForVersion = 4;
-constexpr Micros kLifeOfUncounted = kHour;
-constexpr float kFadeOfRow = 0.99;
-constexpr float kFastFade = 0.6;
-constexpr float kFaintestShare = 0.001;  // of a service's own calls, for others to be followed
+// Flow exporters report in bursts, up to a minute or so apart.
+constexpr Micros kLongestUnheard = 90 * kSecond;
+constexpr Micros kLongestUncounted = 5 * kMinute;
+constexpr Micros kPauseBetweenSums = 15 * kSecond;
 
-float HoldableShare(const pb::HostPulses::Calls& calls, int i) { return calls.holdable(2 * i); }
-float ShareOfWorstRow(const pb::HostPulses::Calls& calls, int i) { return calls.holdable(2 * i + 1); }
+// What is left after a minute.
+constexpr float kFadeOfCounts = 0.9;
+constexpr float kFadeOfSamples = 0.97;
+constexpr float kFaintest = 0.01;
+// A service's past is forgotten once a minute's calls for each request differ from it by both of these.
+constexpr float kChangedShare = 0.25;
+constexpr float kChangedSpreads = 4;
 
-bool IsCounted(const pb::HostPulses::Calls& calls, int i) {
-  return i < std::min(calls.counts_size(), calls.holdable_size() / 2) && calls.counts(i) >= 0 &&
-         std::isfinite(calls.counts(i) * HoldableShare(calls, i));
+// A host may tell anything, and a sum keeps what it is given.
+float Checked(float count) { return count >= 0 && count < 1e12F ? count : 0; }
+
+void AddSample(const pb::HostCalls::Sample& told, float own_share, CallGraph::Sample& sample) {
+  sample.requests += Checked(told.requests());
+  sample.own += own_share * Checked(told.requests());
+  for (const pb::HostCalls::Sample::Calls& more : told.calls()) {
+    CallGraph::Sample::Calls& calls = sample.calls[more.callee()];
+    calls = {calls.made + Checked(more.made()), calls.possible + Checked(more.possible()),
+             calls.likely + Checked(more.likely()), calls.sure + Checked(more.sure()),
+             std::max(calls.most, Checked(more.most()))};
+  }
 }
 
-template <typename Sorted, typename Predicate>
-size_t EraseIf(Sorted& sorted, Predicate is_gone) {
-  auto items = sorted.extract_sequence();
-  const size_t before = items.size();
-  items.erase(std::remove_if(items.begin(), items.end(), is_gone), items.end());
-  sorted.adopt_sequence(boost::container::ordered_unique_range, std::move(items));
-  return before - sorted.size();
+void FadeSample(float left, CallGraph::Sample& sample) {
+  sample.requests *= left;
+  sample.own *= left;
+  if (sample.requests < kFaintest) sample = {};
+  for (auto& [callee, calls] : sample.calls)
+    calls = {left * calls.made, left * calls.possible, left * calls.likely, left * calls.sure,
+             left * calls.possible < kFaintest ? 0 : calls.most};
+}
+
+bool HasChanged(const CallGraph::Node& node, const CallGraph::Link& link) {
+  const float earlier_requests = node.requests - node.fresh;
+  if (earlier_requests < 1 || node.fresh < 1) return false;
+  const float scale = node.fresh / earlier_requests;
+  const float expected = (link.calls - link.fresh) * scale;
+  const float more = std::max(expected, link.fresh);
+  return std::abs(link.fresh - expected) >
+         kChangedShare * more + kChangedSpreads * std::sqrt((more + 1) * (1 + scale));
+}
+
+// Background calls change for each request whenever the load does, and that outdates no sample.
+bool WasForRequests(const CallGraph::Node& node, ServiceId callee, const CallGraph::Link& link) {
+  const auto sampled = node.all.calls.find(callee);
+  const float traced = sampled == node.all.calls.end() ? 0 : sampled->second.made / node.all.requests;
+  return 2 * traced >= (link.calls - link.fresh) / (node.requests - node.fresh);
+}
+
+void FadeNode(CallGraph::Node& node) {
+  bool changed = false;
+  float left_of_samples = kFadeOfSamples;
+  for (const auto& [callee, link] : node.callees) {
+    if (!HasChanged(node, link)) continue;
+    changed = true;
+    if (WasForRequests(node, callee, link)) left_of_samples = 0;
+  }
+  // After a change, the last minute stands for all.
+  const float left = kFadeOfCounts * (changed ? node.fresh / node.requests : 1);
+  for (auto& [callee, link] : node.callees) {
+    const float left_of_link = changed ? kFadeOfCounts * link.fresh / std::max(link.calls, kFaintest) : left;
+    for (float* sum : {&link.calls, &link.messages, &link.waits}) *sum *= left_of_link;
+    link.fresh = 0;
+  }
+  for (float* sum : {&node.spans, &node.requests, &node.sure_requests, &node.unmetered, &node.metered,
+                     &node.most_queued, &node.shown_queued})
+    *sum *= left;
+  node.fresh = 0;
+  if (node.spans < kFaintest) node.spans = 0;
+  FadeSample(left_of_samples, node.all);
+  for (auto& [client, samples] : node.by_client) {
+    FadeSample(left_of_samples, samples.alone);
+    FadeSample(left_of_samples, samples.mixed);
+  }
+  absl::erase_if(node.by_client, [](const auto& entry) {
+    return entry.second.alone.requests + entry.second.mixed.requests == 0;
+  });
 }
 
 }  // namespace
 
-CallGraph::Callees& CallGraph::CalleesOf(ServiceId caller) {
-  if (caller == kNoService) return called_by_others_;
-  if (caller >= callees_.size()) callees_.resize(caller + 1);
-  return callees_[caller];
+const CallGraph::Node& CallGraph::node(ServiceId id) const {
+  static const Node none;
+  const auto found = nodes_.find(id);
+  return found == nodes_.end() ? none : found->second;
 }
 
-const CallGraph::Callees& CallGraph::CalleesOf(ServiceId caller) const {
-  static const Callees none;
-  if (caller == kNoService) return called_by_others_;
-  return caller < callees_.size() ? callees_[caller] : none;
+const CallGraph::Callee& CallGraph::callee(ServiceId id) const {
+  static const Callee none;
+  const auto found = callees_.find(id);
+  return found == callees_.end() ? none : found->second;
 }
 
-// By callee. A host's favour is measured, and its services share that as their use of connections suggests.
-std::map<ServiceId, float> CallGraph::FavoursOfHoldable(HostId host, const pb::HostPulses& pulses) {
-  std::map<ServiceId, Counts> from_host;
-  for (const pb::HostPulses::Calls& calls : pulses.calls()) {
-    for (int i = 0; i < calls.callees_size(); ++i) {
-      if (!IsCounted(calls, i) || HoldableShare(calls, i) <= 0) continue;
-      for (Counts* counts : {&from_host[calls.callees(i)], &into_[calls.callees(i)]})
-        *counts =
-            Added(*counts, {.calls = 1, .holdable = HoldableShare(calls, i), .lately = 1}, calls.counts(i));
+// Hosts that send no records are taken to be like those that do.
+double CallGraph::PerSpan(ServiceId id, double count, const Catalog& catalog) const {
+  const float spans = id < catalog.service_count() ? node(id).spans : 0;
+  return spans > 0 ? count / spans * static_cast<double>(std::max<size_t>(catalog.HostsOf(id).size(), 1)) : 0;
+}
+
+bool CallGraph::IsRecorded(HostId host) const {
+  const auto found = hosts_.find(host);
+  return found != hosts_.end() && found->second.complete == found->second.heard &&
+         now_ - found->second.heard < kLongestUnheard;
+}
+
+void CallGraph::Add(const pb::HostReport& report, Micros dated, Micros now) {
+  Host& host = hosts_[report.host()];
+  host.heard = now;
+  if (report.untested()) return;
+  host.complete = now;
+  const pb::HostCalls& told = report.calls();
+  if (told.spans() > 0) host.counted = now;
+  for (const pb::HostCalls::Calls& calls : told.calls()) AddCalls(calls, told.spans() > 0, dated, host);
+  for (const pb::HostCalls::Instance& instance : told.instances()) AddInstance(instance, told.spans(), dated);
+}
+
+void CallGraph::AddCalls(const pb::HostCalls::Calls& calls, bool has_counts, Micros dated, Host& host) {
+  const int counted = !has_counts
+                          ? 0
+                          : std::min({calls.counts_size(), calls.messages_size(), calls.waiters_size(),
+                                      calls.tried_size(), calls.summoned_size()});
+  for (int i = 0; i < calls.callees_size(); ++i) {
+    for (const ServiceId caller : calls.callers()) {
+      Link& link = nodes_[caller].callees[calls.callees(i)];
+      link.told = dated;
+      // An old call's date wavers with its reports' lateness, which must not pass for a new call.
+      const Micros quiet = i < calls.quiet_spans_size() ? calls.quiet_spans(i) * kSpanLength : 0;
+      if (dated - quiet > link.made + quiet / 4) link.made = dated - quiet;
+      if (i >= counted) continue;
+      if (calls.tried(i)) link.tried = dated;
+      if (calls.summoned(i)) link.summoned = dated;
+      if (calls.counts(i) < 0) link.uncounted = dated;
+      const float count = Checked(calls.counts(i));
+      link.calls += count;
+      link.fresh += count;
+      link.messages += std::max(Checked(calls.messages(i)), count);
+      link.waits += count * std::max(Checked(calls.waiters(i)), 1.F);
+      if (count > 0) host.callers[calls.callees(i)][caller] += count;
     }
   }
-  std::map<ServiceId, float> favours;
-  for (const auto& [callee, own] : from_host) {
-    if (own.holdable <= 0) continue;
-    const float share = own.holdable / own.calls;
-    favours[callee] = favours_.Of(host, callee, share * into_[callee].calls / into_[callee].holdable) / share;
-  }
-  return favours;
 }
 
-void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
-  favours_.Add(pulses);
-  std::map<ServiceId, float> favours = FavoursOfHoldable(host, pulses);
-  for (const pb::HostPulses::Calls& calls : pulses.calls()) {
-    for (int i = 0; i < calls.callees_size(); ++i) {
-      for (const ServiceId caller : calls.callers()) {
-        const auto [entry, added] = CalleesOf(caller).try_emplace(calls.callees(i));
-        version_ += added ? 1 : 0;
-        if (added) callers_[calls.callees(i)].insert(caller);
-        Link& link = entry->second;
-        link.told = now;
-        // An old call's date wavers with its reports' lateness, which must not pass for a new call.
-        const Micros quiet = i < calls.quiet_spans_size() ? calls.quiet_spans(i) * kSpanLength : 0;
-        if (now - quiet > link.made + quiet / 4) link.made = now - quiet;
-        if (IsCounted(calls, i)) {
-          const Counts each = {1, HoldableShare(calls, i),
-                               HoldableShare(calls, i) * favours[calls.callees(i)], 1};
-          link.worst_row = std::min(link.worst_row, ShareOfWorstRow(calls, i));
-          static_cast<Counts&>(link) = Added<float, Counts>(link, each, calls.counts(i));
-        } else {
-          link.uncounted = now;
-        }
-      }
+void CallGraph::AddInstance(const pb::HostCalls::Instance& instance, uint32_t spans, Micros dated) {
+  Node& node = nodes_[instance.service()];
+  node.spans += static_cast<float>(spans);
+  node.requests += Checked(instance.requests());
+  node.fresh += Checked(instance.requests());
+  node.sure_requests += Checked(instance.sure_requests());
+  node.unmetered += Checked(instance.unmetered());
+  node.metered += Checked(instance.metered());
+  node.most_queued += Checked(instance.most_queued());
+  node.shown_queued += Checked(instance.shown_queued());
+  for (const HostId client : instance.clients()) node.clients[client] = dated;
+  for (const pb::HostCalls::Sample& sample : instance.samples()) {
+    AddSample(sample, 1, node.all);
+    const auto host = hosts_.find(sample.client());
+    if (host == hosts_.end()) continue;
+    const auto callers = host->second.callers.find(instance.service());
+    if (callers == host->second.callers.end()) continue;
+    float all = 0;
+    for (const auto& [caller, count] : callers->second) all += count;
+    for (const auto& [caller, count] : callers->second) {
+      ClientSamples& samples = node.by_client[caller];
+      AddSample(sample, count / all, callers->second.size() == 1 ? samples.alone : samples.mixed);
     }
   }
 }
 
-void CallGraph::ForgetOld(Micros now) {
-  if (std::abs(now - faded_) < kMinute) return;
-  faded_ = now;
-  version_ += ++fades_ < kFadesForVersion || fades_ % kFadesForVersion == 0 ? 1 : 0;
-  const auto fade = [](auto& all) {
-    for (auto& [callee, counts] : all) {
-      counts.calls *= kFade;
-      counts.holdable *= kFade;
-      counts.favoured *= kFade;
-      counts.lately *= kFastFade;
+void CallGraph::Advance(const Catalog& catalog, Micros now) {
+  now_ = now;
+  if (!since_ || now < *since_) since_ = faded_ = now;
+  faded_ = std::clamp(faded_, now - kMemory, now);
+  for (; now - faded_ >= kMinute; faded_ += kMinute) Fade();
+  if (std::abs(now - summed_) >= kPauseBetweenSums) SumUpCallees(catalog);
+}
+
+void CallGraph::Fade() {
+  for (auto& [id, node] : nodes_) {
+    FadeNode(node);
+    absl::erase_if(node.clients, [&](const auto& entry) { return !IsLate(entry.second); });
+    for (auto link = node.callees.begin(); link != node.callees.end();)
+      link = std::abs(now_ - link->second.told) > kLongestUntold ? node.callees.erase(link) : link + 1;
+  }
+  for (auto& [id, host] : hosts_) {
+    for (auto& [callee, callers] : host.callers) {
+      for (auto caller = callers.begin(); caller != callers.end();)
+        caller = (caller->second *= kFadeOfCounts) < kFaintest ? callers.erase(caller) : caller + 1;
     }
+    absl::erase_if(host.callers, [](const auto& entry) { return entry.second.empty(); });
+  }
+}
+
+void CallGraph::SumUpCallees(const Catalog& catalog) {
+  summed_ = now_;
+  callees_.clear();
+  const auto is_stranger = [&](const auto& client) {
+    const auto host = hosts_.find(client.first);
+    return host == hosts_.end() || host->second.counted < client.second - kLongestUncounted;
   };
-  const auto forget = [&](Callees& callees) {
-    fade(callees);
-    for (auto& [callee, link] : callees) link.worst_row = std::min(link.worst_row / kFadeOfRow, 1.F);
-    version_ +=
-        EraseIf(callees, [&](const auto& call) { return std::abs(now - call.second.told) > kLongestUntold; });
-  };
-  std::ranges::for_each(callees_, forget);
-  forget(called_by_others_);
-  for (auto& [callee, callers] : callers_)
-    EraseIf(callers, [&, to = callee](ServiceId caller) { return !CalleesOf(caller).contains(to); });
-  fade(into_);
-  favours_.PassMinute();
-}
-
-bool CallGraph::Link::IsUncounted(Micros now) const {
-  return uncounted != 0 && now - uncounted < kLifeOfUncounted;
-}
-
-// Some of one service's callers.
-struct CallGraph::LastHops : Counts {
-  Holdable worst = {1, 1};
-  bool uncounted = false;
-
-  void Add(const Link& link, Micros now) {
-    calls += link.calls;
-    favoured += link.favoured;
-    lately += link.lately;
-    uncounted |= link.IsUncounted(now);
-    if (link.calls < 1) return;
-    const float share = link.holdable / link.calls;
-    const float in_rows = link.worst_row < share ? link.worst_row / share : 1;
-    worst = {std::min(worst.share, in_rows * share),
-             std::min(worst.favour, in_rows * link.favoured / link.calls)};
-  }
-};
-
-// A worker fetches its jobs, so it is its broker's client. No record tells it from any other client, so a
-// request may wait for all that share a callee with it, and for all that those call.
-std::vector<CallGraph::Worker> CallGraph::WorkersBehind(ServiceId from,
-                                                        const absl::flat_hash_set<ServiceId>& reached) const {
-  std::vector<Worker> workers;
-  std::vector<uint16_t> places(callees_.size() + 1);  // by 1 + id, which wraps for kNoService; 1 + the place
-  std::vector<std::pair<ServiceId, ServiceId>> due;
-  const auto is_full = [&] { return workers.size() == kMostCandidates; };
-  const auto add = [&](ServiceId worker, ServiceId broker) {
-    if (worker == from || is_full()) return;
-    const ServiceId index = worker + 1;
-    if (index >= places.size()) places.resize(index + 1);
-    if (places[index] == 0) {
-      workers.push_back({worker, {broker, kNoService}});
-      places[index] = workers.size();
-    } else {
-      auto& [first, second] = workers[places[index] - 1].brokers;
-      if (first == broker || second != kNoService) return;
-      second = broker;
-    }
-    due.emplace_back(worker, broker);
-  };
-  std::vector<ServiceId> brokers(reached.begin(), reached.end());
-  std::ranges::sort(brokers);
-  for (const ServiceId broker : brokers) {
-    const auto clients = callers_.find(broker);
-    if (broker == kNoService || clients == callers_.end() || is_full()) continue;
-    for (const ServiceId client : clients->second) add(client, broker);
-  }
-  while (!due.empty() && !is_full()) {
-    const auto [worker, broker] = due.back();
-    due.pop_back();
-    for (const auto& [callee, link] : CalleesOf(worker)) add(callee, broker);
-  }
-  std::ranges::sort(workers, {}, &Worker::id);
-  return workers;
-}
-
-void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const {
-  // Only the candidates' last hops are ever read.
-  std::vector<bool> wanted;
-  for (const Dependent::Candidate& candidate : reached) {
-    if (candidate.service >= wanted.size()) wanted.resize(candidate.service + 1);
-    wanted[candidate.service] = true;
-  }
-  const auto is_wanted = [&](ServiceId id) { return id < wanted.size() && wanted[id]; };
-  absl::flat_hash_map<ServiceId, LastHops> into(reached.size());
-  // A probe or an idle connection of unknown owner is told as a call of every service on its host.
-  LastHops own;
-  for (const auto& [callee, link] : CalleesOf(from)) {
-    if (callee != kNoService) own.Add(link, faded_);
-  }
-  const auto is_used = [&](ServiceId callee, const Link& link) {
-    return link.calls > kFaintestShare * own.calls || link.IsUncounted(faded_) ||
-           (callee == kNoService && faded_ - link.made < kLifeOfUncounted);
-  };
-  std::vector<ServiceId> callers = {from};
-  absl::flat_hash_set<ServiceId> met;
-  for (size_t next = 0; next < std::min(callers.size(), kMostCandidates); ++next) {
-    for (const auto& [callee, link] : CalleesOf(callers[next])) {
-      if (next > 0 && is_wanted(callee)) into[callee].Add(link, faded_);
-      if (is_used(callee, link) && met.insert(callee).second && callee != from && callee != kNoService)
-        callers.push_back(callee);
+  // In the order of their IDs, so that the sums don't depend on that of the table.
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    const Node& caller = node(id);
+    if (std::ranges::any_of(caller.clients, is_stranger)) callees_[id].has_strangers = true;
+    for (const auto& [to, link] : caller.callees) {
+      if (!IsLate(link.made)) continue;
+      Callee& sums = callees_[to];
+      sums.calls_per_span += PerSpan(id, link.calls, catalog);
+      sums.messages_per_span += PerSpan(id, link.messages, catalog);
+      if (IsLate(link.summoned) || (caller.requests < 1 && link.calls >= 1)) sums.workers.push_back(id);
     }
   }
-  absl::flat_hash_set<ServiceId> reentered;
-  for (const Dependent::Candidate& caller : reached) {
-    const auto back = CalleesOf(caller.service).find(caller.via);
-    if (met.contains(caller.service) && back != CalleesOf(caller.service).end() &&
-        is_used(back->first, back->second))
-      reentered.insert(caller.via);
+  for (const auto& [to, link] : node(kNoService).callees) {
+    if (IsLate(link.made)) callees_[to].has_strangers = true;
+    if (IsLate(link.summoned)) callees_[to].workers.push_back(kNoService);
   }
-  const std::vector<Worker> workers = WorkersBehind(from, met);
-  absl::flat_hash_set<ServiceId> brokered;
-  for (const auto& [worker, brokers] : workers) {
-    for (const auto& [callee, link] : CalleesOf(worker)) {
-      if (!is_wanted(callee) || !is_used(callee, link) || brokers == std::array{callee, kNoService}) continue;
-      brokered.insert(callee);
-      if (!met.contains(worker)) into[callee].Add(link, faded_);
-    }
-  }
-  const bool cut_short = reached.size() == kMostCandidates || workers.size() == kMostCandidates ||
-                         !std::ranges::all_of(callers, [&](ServiceId id) { return favours_.Knows(id); });
-  const bool leaves_catalog = met.contains(kNoService);
-  const bool calls_outside =
-      CalleesOf(from).contains(kNoService) && is_used(kNoService, CalleesOf(from).at(kNoService));
-  const bool nests = met.contains(from);
-  for (Dependent::Candidate& candidate : reached) {
-    const ServiceId to = candidate.service;
-    LastHops through = into[to];
-    const auto from_outside = leaves_catalog ? called_by_others_.find(to) : called_by_others_.end();
-    if (from_outside != called_by_others_.end()) through.Add(from_outside->second, faded_);
-    LastHops any = through;
-    if (const auto direct = CalleesOf(from).find(to); direct != CalleesOf(from).end())
-      any.Add(direct->second, faded_);
-    const Counts all = into_.contains(to) ? into_.at(to) : Counts();
-    // A process's first calls may be told before it is known as a service's.
-    const bool counted =
-        fades_ > kFadesForVersion && !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
-    const float most = through.lately + 2 * std::sqrt(through.lately) + std::min(through.calls, 1.F);
-    candidate.ways = {
-        .share = counted ? std::min(most / all.lately, 1.F) : 1,
-        .for_each_call = std::min(through.calls, all.calls) / std::max(own.calls, 1.F),
-        .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,
-        .through = through.worst,
-        .any = any.worst,
-        .unlisted = cut_short || brokered.contains(to) || nests || from_outside != called_by_others_.end(),
-        .untimed = own.uncounted || (calls_outside && from_outside != called_by_others_.end()),
-        .reenters = reentered.contains(to),
-        .nests = nests,
-        .uncounted = any.uncounted};
+  called_by_strangers_.clear();
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    if (callee(id).has_strangers) called_by_strangers_.push_back(id);
   }
 }
 
-CallGraph::Chain CallGraph::ChainSince(ServiceId from, ServiceId to, Micros since,
-                                       absl::FunctionRef<bool(ServiceId)> is_recorded) const {
+CallGraph::Chain CallGraph::ChainOf(ServiceId from, ServiceId to, absl::FunctionRef<bool(const Link&)> counts,
+                                    absl::FunctionRef<bool(ServiceId)> is_recorded) const {
   std::vector<ServiceId> reached = {from};
   absl::flat_hash_set<ServiceId> met = {from};
   for (size_t next = 0; next < reached.size(); ++next) {
-    if (next == kMostCandidates) return Chain::kUnknown;
-    for (const auto& [callee, link] : CalleesOf(reached[next])) {
-      if (link.made <= since) continue;
+    if (next == kMostReached) return Chain::kUnknown;
+    for (const auto& [callee, link] : node(reached[next]).callees) {
+      if (!counts(link)) continue;
       if (callee == to) return Chain::kMade;
       if (met.insert(callee).second) reached.push_back(callee);
     }
@@ -274,34 +252,6 @@ CallGraph::Chain CallGraph::ChainSince(ServiceId from, ServiceId to, Micros sinc
   // Only the service's own hosts see all that comes from outside the catalog.
   std::ranges::replace(reached, kNoService, to);
   return std::ranges::all_of(reached, is_recorded) ? Chain::kNone : Chain::kUnknown;
-}
-
-std::vector<Dependent::Candidate> CallGraph::Reach(ServiceId from) const {
-  std::vector<Dependent::Candidate> reached;
-  if (!MayCall(from)) return reached;
-  absl::flat_hash_set<std::pair<ServiceId, ServiceId>> met;
-  const auto add = [&](const Dependent::Candidate& next) {
-    if (reached.size() < kMostCandidates && next.service != from && next.service != kNoService &&
-        met.emplace(next.service, next.via).second)
-      reached.push_back(next);
-  };
-  size_t followed = 0;
-  const auto follow = [&] {
-    for (; followed < reached.size() && reached.size() < kMostCandidates; ++followed) {
-      const Dependent::Candidate last = reached[followed];
-      if (!MayCall(last.service)) continue;
-      for (const auto& [callee, link] : callees_[last.service]) add({callee, last.via, last.steps + 1});
-    }
-  };
-  for (const auto& [callee, link] : callees_[from]) add({callee, callee, 1});
-  follow();
-  if (callees_[from].contains(kNoService)) {
-    // Such a chain is a guess, so it comes after all that were seen.
-    for (const auto& [callee, link] : called_by_others_) add({callee, kNoService, 2});
-    follow();
-  }
-  AddWays(from, reached);
-  return reached;
 }
 
 }  // namespace ripplemap

@@ -10,18 +10,6 @@
 namespace ripplemap {
 namespace {
 
-// The odds are a part of the coin. So if a change reaches the instances in mid-span, that span has no trials.
-void FollowDemand(pb::InstancePlan& instance) {
-  const pb::PulseDemand& demand = instance.demand();
-  for (pb::PulseOrder& order : *instance.mutable_pulses()) {
-    if (demand.level() == pb::PulseDemand::URGENT) order.set_odds(order.urgent_odds());
-    if (demand.most_odds() != 0) order.set_odds(std::min(order.odds(), demand.most_odds()));
-    // At rest it still logs its requests.
-    if (demand.level() == pb::PulseDemand::NONE) order.clear_odds();
-    order.clear_urgent_odds();
-  }
-}
-
 // An instance may earn far fewer holds than its messages suggest, as on short connections. A twentieth of the
 // budget between two rules' limits then puts neither first, so an urgent rule gets a half to itself.
 void MakeWayForUrgentRules(pb::InstancePlan& instance) {
@@ -38,8 +26,6 @@ void MakeWayForUrgentRules(pb::InstancePlan& instance) {
 void MergeInstance(pb::InstancePlan& part, pb::InstancePlan& whole) {
   if (part.has_on_requests()) KeepKeener(part.on_requests(), *whole.mutable_on_requests());
   if (part.has_own_clients()) whole.mutable_own_clients()->Swap(part.mutable_own_clients());
-  if (part.has_demand()) MergeDemand(part.demand(), *whole.mutable_demand());
-  if (!part.pulses().empty()) whole.mutable_pulses()->Swap(part.mutable_pulses());
   if (whole.on_replies().empty()) return whole.mutable_on_replies()->Swap(part.mutable_on_replies());
   absl::flat_hash_map<HostId, pb::InstancePlan::ReplyRule*> by_client;
   for (pb::InstancePlan::ReplyRule& rule : *whole.mutable_on_replies()) by_client[rule.client_host()] = &rule;
@@ -107,17 +93,8 @@ pb::HostPlan JoinShares(const std::string& bytes) {
       whole->Swap(&part);
     }
   }
-  for (pb::InstancePlan& instance : *plan.mutable_instances()) {
-    FollowDemand(instance);
-    MakeWayForUrgentRules(instance);
-  }
+  for (pb::InstancePlan& instance : *plan.mutable_instances()) MakeWayForUrgentRules(instance);
   return plan;
-}
-
-void MergeDemand(const pb::PulseDemand& part, pb::PulseDemand& whole) {
-  whole.set_level(std::max(whole.level(), part.level()));
-  if (whole.most_odds() == 0 || (part.most_odds() != 0 && part.most_odds() < whole.most_odds()))
-    whole.set_most_odds(part.most_odds());
 }
 
 void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {

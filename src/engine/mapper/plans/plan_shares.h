@@ -18,12 +18,9 @@ struct PlanShare {
 // A serialized HostPlan with all of the host's instances, and no rules.
 std::string BarePlan(const Catalog& catalog, HostId host);
 
-// Gives each instance one entry, and the pulses that the shards ask of it. Malformed bytes give a plan that
+// Gives each instance one entry. Malformed bytes give a plan that
 // holds nothing.
 pb::HostPlan JoinShares(const std::string& bytes);
-
-// Keeps the higher level and the lower limit.
-void MergeDemand(const pb::PulseDemand& part, pb::PulseDemand& whole);
 
 // Of two rules for the same messages, keeps the one that holds more, with the larger of their budgets.
 void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule);

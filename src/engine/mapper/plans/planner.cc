@@ -134,22 +134,6 @@ void Planner::SetSensor(HostId id, Sensor sensor) {
   hosts_[id].due |= std::exchange(hosts_[id].holds, holds) != holds;
 }
 
-void Planner::SetPulses(ServiceId service, std::span<const pb::PulseOrder> orders, const Catalog& catalog) {
-  pb::InstancePlan plan;
-  plan.mutable_pulses()->Assign(orders.begin(), orders.end());
-  const std::string bytes = plan.SerializeAsString();
-  if (std::exchange(pulses_[service], bytes) == bytes) return;
-  for (const HostId host : catalog.HostsOf(service)) hosts_[host].due = true;
-}
-
-void Planner::SetDemand(ServiceId service, const pb::PulseDemand& demand, const Catalog& catalog) {
-  std::string bytes;
-  if (demand.ByteSizeLong() > 0)
-    AppendField(pb::InstancePlan::kDemandFieldNumber, demand.SerializeAsString(), bytes);
-  if (std::exchange(demands_[service], bytes) == bytes) return;
-  for (const HostId host : catalog.HostsOf(service)) hosts_[host].due = true;
-}
-
 void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, const Catalog& catalog) {
   std::map<ServiceId, pb::InstancePlan> instances;
   absl::btree_set<uint32_t> ports;
@@ -273,9 +257,7 @@ std::string Planner::ShareOf(HostId id, const Catalog& catalog) const {
     if (shard_.Has(service)) {
       AppendField(pb::InstancePlan::kOwnClientsFieldNumber,
                   OwnClientsOf(service, id, catalog).SerializeAsString(), rules);
-      if (const auto pulses = pulses_.find(service); pulses != pulses_.end()) rules += pulses->second;
     }
-    if (const auto demand = demands_.find(service); demand != demands_.end()) rules += demand->second;
     if (rules.empty()) continue;
     name.set_service(service);
     name.AppendToString(&rules);

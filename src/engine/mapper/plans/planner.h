@@ -34,12 +34,8 @@ class Planner {
                     std::span<const HostId> hosts);
   // Replaces the host's wishes with those in `wishes` that are this shard's.
   void SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& catalog);
-  // Replaces the orders of one of this shard's services. They last through changes of the catalog.
-  void SetPulses(ServiceId service, std::span<const pb::PulseOrder> orders, const Catalog& catalog);
-  // Replaces what this shard asks of any service's pulses.
-  void SetDemand(ServiceId service, const pb::PulseDemand& demand, const Catalog& catalog);
   void NoteHeard(HostId host) { hosts_[host].heard = hosts_[host].reports = true; }
-  // A host that records only connections gets no rules and no pulses, since no test could read its holds.
+  // A host that records only connections gets no rules, since no test could read its holds.
   void SetSensor(HostId id, Sensor sensor);
   // A serialized Wishes.
   const std::string& wishes(HostId host) const { return hosts_[host].wishes; }
@@ -87,8 +83,6 @@ class Planner {
 
   Shard shard_;
   std::vector<Host> hosts_;
-  absl::btree_map<ServiceId, std::string> pulses_;   // InstancePlans with orders alone
-  absl::btree_map<ServiceId, std::string> demands_;  // and with a demand alone
 };
 
 }  // namespace ripplemap

@@ -51,8 +51,6 @@ TEST_F(Planning, APlanHasTheCatalogsLongestRequest) {
 }
 
 TEST_F(Planning, AHostThatRecordsOnlyConnectionsIsAskedForNoHold) {
-  std::vector<pb::PulseOrder> orders(1);
-  planner_.SetPulses(kFront, orders, catalog_);
   pb::Wishes wishes;
   pb::Wish& wish = *wishes.add_list();
   wish.set_kind(pb::Wish::ON_REPLIES);
@@ -65,27 +63,8 @@ TEST_F(Planning, AHostThatRecordsOnlyConnectionsIsAskedForNoHold) {
     Round({kApp, kEdge});
     const int expected = sensor == Sensor::kConnections ? 0 : 1;
     EXPECT_EQ(fronts_[kEdge].on_replies_size(), expected);
-    EXPECT_EQ(fronts_[kEdge].pulses_size(), expected);
     EXPECT_EQ(fronts_[kApp].on_replies_size(), 1);
   }
-}
-
-TEST_F(Planning, EveryInstanceGetsItsServicesPulseOrdersUntilTheyAreTakenBack) {
-  Round({kApp, kEdge});
-  std::vector<pb::PulseOrder> orders(2);
-  orders[1].set_odds(500);
-  planner_.SetPulses(kFront, orders, catalog_);
-  pb::PulseDemand demand;
-  demand.set_level(pb::PulseDemand::SPARE);
-  planner_.SetDemand(kFront, demand, catalog_);
-  Round({kApp, kEdge});
-  for (const HostId host : {kApp, kEdge}) {
-    ASSERT_EQ(fronts_[host].pulses_size(), 2);
-    EXPECT_EQ(fronts_[host].pulses(1).odds(), 500U);
-  }
-  planner_.SetPulses(kFront, {}, catalog_);
-  Round({kApp, kEdge});
-  EXPECT_THAT(fronts_[kEdge].pulses(), IsEmpty());
 }
 
 TEST_F(Planning, AnInstanceIsLeftAloneUntilItsOwnShardHasSpoken) {

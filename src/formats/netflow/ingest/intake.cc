@@ -18,7 +18,7 @@ std::string EncodeIntakeBatch(const IntakeBatch& batch, std::string content, boo
                                  .index = batch.index,
                                  .source = Source::kExporter,
                                  .seal = last ? std::optional(Seal()) : std::nullopt},
-                      .pulses = std::move(content)});
+                      .notes = std::move(content)});
 }
 
 Intake::Intake(const pb::FlowExports& config, std::deque<Exporter>& exporters, Shelf& shelf, uint64_t run,

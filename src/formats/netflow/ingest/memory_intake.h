@@ -12,7 +12,7 @@ class MemoryIntake final : public IntakeStore {
  public:
   void Add(std::string_view bytes) {
     const Batch batch = DecodeBatch(bytes);
-    batches[{batch.header.piece.span, batch.header.piece.boot, batch.header.index}] = batch.pulses;
+    batches[{batch.header.piece.span, batch.header.piece.boot, batch.header.index}] = batch.notes;
   }
 
   std::vector<IntakeBatch> List(SpanId first, SpanId end) override {

@@ -20,7 +20,7 @@ std::optional<Shelf::Taken> Shelf::Take(SpanId span) {
   finding.Release();
   const Entry& entry = first->second;
   const std::shared_ptr<const std::string> bytes = entry.bytes.lock();
-  Taken taken = {entry.flows, bytes ? TakeApartBatch(*bytes).pulses : store_.Read(entry.batch)};
+  Taken taken = {entry.flows, bytes ? TakeApartBatch(*bytes).notes : store_.Read(entry.batch)};
   const absl::MutexLock lock(&mutex_);
   if (entry.kept) kept_bytes_ -= entry.kept->size();
   flows_ -= entry.flows;

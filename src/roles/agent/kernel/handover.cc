@@ -4,7 +4,6 @@
 #include <net/if.h>
 #include <xxhash.h>
 
-#include <array>
 #include <chrono>
 #include <cstring>
 #include <string>
@@ -27,7 +26,7 @@ struct Header {
   uint64_t layout;
   uint64_t not_before;
   uint32_t instances;
-  uint32_t syns;  // entries that only 0.5.0 and earlier wrote. Credits fill the rest of the file
+  uint32_t unused;  // credits fill the file after the instances
 };
 
 template <typename Value>
@@ -94,7 +93,6 @@ bool Handover::Restore(Programs& programs) const try {
   const auto header = Take<Header>(bytes);
   if (header.checksum != Checksum(content) || header.layout != kStateLayout) return false;
   TakeEntries(bytes, programs.instances(), header.instances);
-  for (uint32_t i = 0; i < header.syns; ++i) Take<std::array<char, sizeof(Tuple) + sizeof(uint32_t)>>(bytes);
   while (!bytes.empty()) TakeEntries(bytes, programs.credits(), 1);
   programs.line_state().Set(0, {.layout = kStateLayout, .injector = {.not_before = header.not_before}});
   return true;

@@ -5,7 +5,6 @@
 #include <map>
 #include <set>
 
-#include "engine/pulse/pulser_io.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/packed_addresses.h"
 #include "roles/agent/kernel/plan_sockets.h"
@@ -198,10 +197,8 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
                          .some_clients_are_own = !own.empty() || !unsure.empty(),
                          .all_clients_are_own = all,
                          .all_clients_are_unsure = all_unsure,
-                         .pulses = !instance.pulses().empty(),
                          .is_pod = !instance.leases().empty() && !instance.leases(0).pod_uid().empty(),
-                         .is_leased = !instance.leases().empty(),
-                         .pulse_rules = PulseRulesOf(instance)};
+                         .is_leased = !instance.leases().empty()};
     if (all) continue;
     for (const Address& client : unsure) own_clients[{ToWire(client), ids.back()}] = false;
     for (const Address& client : own) own_clients[{ToWire(client), ids.back()}] = true;

@@ -71,7 +71,7 @@ class Exporting : public testing::Test {
           return entry.first == 0 || !std::ranges::includes(entry.second, positions);
         });
         for (const Batch& batch : client_.ReadPiece(piece))
-          flows += batch.pulses.empty() ? 0 : ReadFlowRowsHead(batch.pulses).flows;
+          flows += batch.notes.empty() ? 0 : ReadFlowRowsHead(batch.notes).flows;
       }
     }
     return flows;

@@ -45,7 +45,7 @@ std::optional<PieceCopies> SiteIntake::Find(const netflow::IntakeBatch& batch) c
 std::optional<std::string> SiteIntake::Read(const netflow::IntakeBatch& batch) try {
   if (!Find(batch)) listing_ = client_.List(batch.span, batch.span + 1, OnlyIntake());
   if (const std::optional<PieceCopies> piece = Find(batch))
-    return std::move(client_.ReadPiece(*piece).at(0).pulses);
+    return std::move(client_.ReadPiece(*piece).at(0).notes);
   CheckWhole();
   return std::nullopt;
 } catch (const Error&) {

@@ -60,8 +60,6 @@ void AgentSession::ReadIfRoom() {
 
 grpc::Status AgentSession::OnMessage() try {
   if (grpc::Status status = Authorize(context_, {Role::kAgent}); !status.ok()) return status;
-  heard_at_ = SystemClock().Steady();
-  agent_sent_at_ = incoming_.sent_at_us();
   const uint64_t serial = incoming_.serial();
   if (serial != ++received_) throw Error("message {} came where {} was due", serial, received_);
   if (pending_.size() == Uplink::kWindow) throw Error("over {} messages are unacknowledged", Uplink::kWindow);
@@ -130,11 +128,6 @@ void AgentSession::Tell(const PlanBoard::Posting& posting) {
   told_acknowledged_ = acknowledged_;
   told_plan_ = posting.plan;
   told_at_ = SystemClock().Steady();
-  if (posting.leader_ahead && received_ > 0) {
-    message.mutable_clock()->set_agent_sent_at_us(agent_sent_at_);
-    message.mutable_clock()->set_heard_at_us(heard_at_ + *posting.leader_ahead);
-    message.mutable_clock()->set_sent_at_us(told_at_ + *posting.leader_ahead);
-  }
   writing_ = true;
   stream_.Write(message, loop_.Tag([self = shared_from_this()](bool ok) {
     self->writing_ = false;

@@ -64,8 +64,6 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   uint64_t told_acknowledged_ = 0;
   std::shared_ptr<const pb::HostPlan> told_plan_;
   Micros told_at_ = 0;
-  Micros agent_sent_at_ = 0;  // of its last message, by its clock
-  Micros heard_at_ = 0;
   std::shared_ptr<AgentSession> paused_;  // itself, while no read keeps it alive
   bool writing_ = false;                  // stays true once the call is being finished
   std::optional<grpc::Status> ending_;

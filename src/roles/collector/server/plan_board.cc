@@ -30,12 +30,6 @@ Micros PlanBoard::FreshUntil(Micros fresh_for, const Deadlines& deadlines) const
              : std::min(own->steady_us(), now + std::clamp<Micros>(fresh_for, 0, kMaxFreshness));
 }
 
-std::optional<Micros> PlanBoard::LeaderAhead(const Deadlines& deadlines) const {
-  const auto own = std::ranges::find(deadlines, run_, &pb::CollectorTime::run);
-  if (own == deadlines.end() || !own->has_leader_ahead_us()) return std::nullopt;
-  return own->leader_ahead_us();
-}
-
 pb::PlanPushReply PlanBoard::Admit(uint64_t fence, uint64_t serial) const {
   pb::PlanPushReply reply;
   reply.set_fence(std::max(fence_, fence));
@@ -64,7 +58,6 @@ pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
   fence_ = push.fence();
   serial_ = push.serial();
   plans_serial_ = push.serial();
-  leader_ahead_ = LeaderAhead(push.deadlines());
   fresh_until_ = fresh_until;
   return reply;
 }
@@ -84,7 +77,6 @@ pb::PlanPushReply PlanBoard::Renew(const pb::PlanRenewal& renewal) {
     plans_serial_ = renewal.serial();
   }
   serial_ = renewal.serial();
-  leader_ahead_ = LeaderAhead(renewal.deadlines());
   fresh_until_ = fresh_until;
   return reply;
 }
@@ -110,8 +102,7 @@ PlanBoard::Posting PlanBoard::For(const std::string& host) const {
   const auto found = plans_.find(host);
   if (found == plans_.end()) return {nullptr, fence_, serial_, 0};
   const std::shared_ptr<Plan> plan = found->second;
-  Posting posting{
-      .plan = {plan, &plan->joined}, .fence = fence_, .serial = serial_, .leader_ahead = leader_ahead_};
+  Posting posting{.plan = {plan, &plan->joined}, .fence = fence_, .serial = serial_};
   const Micros fresh_until = fresh_until_;
   lock.unlock();
   std::call_once(plan->once, [&] { plan->joined = JoinShares(plan->shares); });

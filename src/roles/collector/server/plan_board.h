@@ -28,7 +28,6 @@ class PlanBoard {
     uint64_t fence = 0;
     uint64_t serial = 0;
     Micros fresh_for = 0;
-    std::optional<Micros> leader_ahead;  // that leader's steady clock, less this collector's
   };
 
   PlanBoard(Disk& disk, const Clock& clock);
@@ -53,7 +52,6 @@ class PlanBoard {
   using Deadlines = google::protobuf::RepeatedPtrField<pb::CollectorTime>;
 
   Micros FreshUntil(Micros fresh_for, const Deadlines& deadlines) const;
-  std::optional<Micros> LeaderAhead(const Deadlines& deadlines) const;
   pb::PlanPushReply Admit(uint64_t fence, uint64_t serial) const;
   void CheckNotStuck() const;
   void SaveFence(uint64_t fence);
@@ -69,7 +67,6 @@ class PlanBoard {
   uint64_t serial_ = 0;
   std::optional<uint64_t> plans_serial_;  // of the push that brought them
   Micros fresh_until_ = 0;
-  std::optional<Micros> leader_ahead_;
 };
 
 }  // namespace ripplemap

@@ -13,7 +13,7 @@ std::string SiftBatch(std::string_view bytes, const std::set<std::pair<Address, 
   Batch sifted = {.header = outline.batch.header};
   if (std::ranges::all_of(outline.flows, other, [](const FlowCount& one) { return one.flow.ends; }))
     return EncodeBatch(sifted);
-  if (HasCoarseStarts(outline.batch)) sifted.pulses = kCoarseStarts;
+  if (HasCoarseStarts(outline.batch)) sifted.notes = kCoarseStarts;
   sifted.flows = DecodeBatch(bytes).flows;
   std::erase_if(sifted.flows, [&](const FlowRecord& flow) { return other(flow.ends); });
   for (const CensusRecord& record : outline.batch.census) {

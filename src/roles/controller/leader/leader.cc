@@ -179,7 +179,6 @@ pb::SyncReply Leader::Sync(const std::string& detector, pb::SyncRequest request)
   std::optional<pb::Leases> leases = Ready().leases().Since(term == term_ ? lease_serial : 0);
   pb::SyncReply reply = Ready().dispatcher().Sync(detector, std::move(request));
   if (leases) *reply.mutable_leases() = *std::move(leases);
-  for (const ShardDriver::Status& shard : Ready().shards()) reply.add_controllers(shard.controller);
   if (has_reports) worker_.Wake();
   return reply;
 }

@@ -270,10 +270,7 @@ void PlanLimits::Apply(pb::HostPlan& plan) const {
 
 void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
   if (!spared_addresses_) {
-    for (pb::InstancePlan& instance : *plan.mutable_instances()) {
-      instance.clear_on_requests();
-      instance.clear_pulses();
-    }
+    for (pb::InstancePlan& instance : *plan.mutable_instances()) instance.clear_on_requests();
     return;
   }
   const pb::SourceHost* node = catalog_->NodeOf(plan.host());

@@ -158,7 +158,6 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   const std::vector<ShardDriver::Status> statuses = shards();
   if (AllFailed(statuses)) throw Error("no shard works ({})", statuses[0].failure);
   PostPlans(statuses);
-  RelayTrials();
   CollectSaves();
   SettleBatches();
   FollowRestore();
@@ -241,15 +240,6 @@ void Rounds::PostPlans(std::span<const ShardDriver::Status> shards) {
     parts_.metrics.Durations("round_seconds", "From a round's start until all shards' plans are joined")
         .Observe(Seconds(parts_.clock.Steady() - *round_opened_at_));
     round_opened_at_.reset();
-  }
-}
-
-void Rounds::RelayTrials() {
-  for (const auto& from : drivers_) {
-    const std::vector<std::string> trials = from->TakeTrials();
-    for (const auto& to : drivers_) {
-      if (to != from && !trials.empty()) to->SendTrials(trials);
-    }
   }
 }
 

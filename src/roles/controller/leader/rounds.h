@@ -85,7 +85,6 @@ class Rounds {
   void DealOut(std::span<pb::DividedReport> reports);
   bool RoundIsDue(SpanId span) const;
   void PostPlans(std::span<const ShardDriver::Status> shards);
-  void RelayTrials();
   void CollectSaves();
   void SettleBatches();
   void NoteLosses(const pb::DividedReport& end_of_past);

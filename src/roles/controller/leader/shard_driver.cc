@@ -44,21 +44,9 @@ void ShardDriver::RequestRound(const pb::StoredSettings& settings) {
 
 void ShardDriver::NoteLull() {
   const absl::MutexLock lock(&mutex_);
-  if (checkpoint_ != Checkpoint::kDue && lull_ != Lull::kAwaited) return;
-  if (checkpoint_ == Checkpoint::kDue) checkpoint_ = Checkpoint::kWanted;
-  if (lull_ == Lull::kAwaited) lull_ = Lull::kCome;
+  if (checkpoint_ != Checkpoint::kDue) return;
+  checkpoint_ = Checkpoint::kWanted;
   thread_.Wake();
-}
-
-std::vector<std::string> ShardDriver::TakeTrials() {
-  const absl::MutexLock lock(&mutex_);
-  return std::exchange(own_trials_, {});
-}
-
-void ShardDriver::SendTrials(const std::vector<std::string>& trials) {
-  if (status().stopped) return;
-  const absl::MutexLock lock(&mutex_);
-  others_trials_.insert(others_trials_.end(), trials.begin(), trials.end());
 }
 
 std::vector<pb::ShardReply> ShardDriver::TakeReplies() {
@@ -136,16 +124,6 @@ pb::ShardRequest ShardDriver::MakeRequest(Grant& grant) {
   request.set_grant(grant.number);
   const Micros now = parts_.time_of_day();
   const absl::MutexLock lock(&mutex_);
-  if (grant.opened && !status_.saving) {
-    size_t count = 0;
-    for (size_t bytes = 0; count < others_trials_.size() && bytes < kBytesPerRequest; ++count) {
-      bytes += others_trials_[count].size();
-      request.add_trials(std::move(others_trials_[count]));
-    }
-    others_trials_.erase(others_trials_.begin(), others_trials_.begin() + static_cast<ptrdiff_t>(count));
-    request.set_lull(lull_ == Lull::kCome && !round_wanted_);
-    if (request.lull()) lull_ = Lull::kPast;
-  }
   if (status_.saving || (grant.opened && checkpoint_ == Checkpoint::kWanted)) {
     request.set_save(true);
     request.set_checkpoint(!status_.saving);  // a version does not wait for one
@@ -199,9 +177,7 @@ bool ShardDriver::TakeReply(Grant& grant, pb::ShardReply reply, Micros asked_at)
     status_.saving = false;
   }
   status_.controller = grant.controller;
-  std::ranges::move(*reply.mutable_trials(), std::back_inserter(own_trials_));
   if (reply.has_experiments()) {
-    lull_ = Lull::kAwaited;
     status_.experiments = std::make_shared<const std::string>(std::move(*reply.mutable_experiments()));
     status_.saving = reply.has_map() || !grant.has_saved;
     if (now >= grant.next_checkpoint)

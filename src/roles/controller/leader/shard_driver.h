@@ -64,15 +64,11 @@ class ShardDriver {
   void Forget(uint64_t number);
   // It follows all that has been sent.
   void RequestRound(const pb::StoredSettings& settings);
-  // Lets the bets on pulses, and a checkpoint that is due, begin now. Otherwise they wait until they are
-  // late.
+  // Lets a checkpoint that is due begin now. Otherwise it waits until it is late.
   void NoteLull();
 
   // The replies since the last call, for their plans and briefings.
   std::vector<pb::ShardReply> TakeReplies();
-  // As in pb::ShardReply, and for another shard's. They are sent at most once.
-  std::vector<std::string> TakeTrials();
-  void SendTrials(const std::vector<std::string>& trials);
   // Oldest first. The caller must put them in force, or end the term.
   std::vector<Saved> TakeSaves();
   Status status() const;
@@ -115,13 +111,6 @@ class ShardDriver {
   Micros worked_at_ ABSL_GUARDED_BY(mutex_);
   std::vector<pb::ShardReply> replies_ ABSL_GUARDED_BY(mutex_);
   std::vector<Saved> saves_ ABSL_GUARDED_BY(mutex_);
-  std::vector<std::string> own_trials_ ABSL_GUARDED_BY(mutex_);
-  std::vector<std::string> others_trials_ ABSL_GUARDED_BY(mutex_);
-  enum class Lull {
-    kPast,
-    kAwaited,
-    kCome
-  } lull_ ABSL_GUARDED_BY(mutex_) = Lull::kPast;  // after the last round
   Repeater thread_;
 };
 

@@ -23,7 +23,6 @@ const std::map<std::string, std::set<Role>> kAllowed = {
     {"Controller", {Role::kReader, Role::kOperator}},
     {"Leader.Sync", {Role::kDetector}},
     {"Leader", {Role::kController}},
-    {"Shards.GiveSums", {Role::kDetector}},
     {"Shards", {Role::kController}},
     {"Replica.Agree", {Role::kController}},
     {"Replica", {Role::kController, Role::kOperator}},

@@ -152,12 +152,6 @@ class ShardService final : public pb::Shards::Service {
   Status Step(ServerContext* context, const pb::ShardRequest* request, pb::ShardReply* reply) override {
     return Serve(context, kControllers, reply, [&] { return shards_.Step(*request, {}); });
   }
-  Status GiveSums(ServerContext* context, const pb::SumsParcel* parcel, Empty* reply) override {
-    return Serve(context, {Role::kDetector}, reply, [&] {
-      shards_.GiveSums(*parcel);
-      return Empty();
-    });
-  }
   Status GetHealth(ServerContext* context, const pb::HealthRequest* request,
                    pb::ShardsHealth* reply) override {
     return Serve(context, kControllers, reply, [&] { return shards_.ReadHealth(*request); });

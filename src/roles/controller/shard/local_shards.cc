@@ -12,27 +12,8 @@ std::unique_ptr<Shard> LocalShards::Borrow(const pb::ShardRequest& request) {
   Slot& slot = slots_[request.shard()];
   if (request.has_opening() ? grant <= slot.grant : grant != slot.grant || !slot.shard)
     throw Unavailable("its grant of shard {} has ended", request.shard());
-  if (std::exchange(slot.grant, grant).first != grant.first) slot.sums.clear();
+  slot.grant = grant;
   return std::move(slot.shard);
-}
-
-void LocalShards::GiveSums(pb::SumsParcel parcel) {
-  constexpr size_t kMostWaitingBytes = size_t{256} << 20;
-  const size_t bytes = parcel.ByteSizeLong();
-  const absl::MutexLock lock(&mutex_);
-  const auto slot = slots_.find(parcel.shard());
-  if (slot == slots_.end() || slot->second.grant.first != parcel.term())
-    throw Unavailable("it doesn't run shard {}", parcel.shard());
-  if (slot->second.sums_bytes > kMostWaitingBytes)
-    throw Unavailable("shard {} is far behind", parcel.shard());
-  slot->second.sums_bytes += bytes;
-  slot->second.sums.push_back(std::move(parcel));
-}
-
-std::vector<pb::SumsParcel> LocalShards::TakeSums(uint32_t shard) {
-  const absl::MutexLock lock(&mutex_);
-  slots_[shard].sums_bytes = 0;
-  return std::exchange(slots_[shard].sums, {});
 }
 
 pb::ShardReply LocalShards::Step(const pb::ShardRequest& request, const std::stop_token& /*stop*/) {
@@ -43,7 +24,6 @@ pb::ShardReply LocalShards::Step(const pb::ShardRequest& request, const std::sto
     shard.reset();  // first, so that two are never in memory
     shard = std::make_unique<Shard>(archive_, catalogs_, metrics_, own_traffic_, request);
   }
-  for (pb::SumsParcel& parcel : TakeSums(request.shard())) shard->AddSums(std::move(parcel));
   pb::ShardReply reply = shard->Step(request);
   const absl::MutexLock lock(&mutex_);
   Slot& slot = slots_[request.shard()];
@@ -87,7 +67,6 @@ void LocalShards::Sweep() {
       state_bytes += static_cast<double>(slot.state_bytes);
     } else if (slot.shard) {
       idle.push_back(std::move(slot.shard));
-      slot.sums.clear();
     }
   }
   metrics_.Gauge("controller_shards", "Shards of the callers that this controller runs").Set(shards);

@@ -25,8 +25,6 @@ class LocalShards final : public ShardLink {
       : archive_(archive), clock_(clock), metrics_(metrics), own_traffic_(std::move(own_traffic)) {}
 
   pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) override;
-  // They wait for the shard's next step. Throws Unavailable if it isn't here, or is far behind.
-  void GiveSums(pb::SumsParcel parcel);
   pb::ShardsHealth ReadHealth(const pb::HealthRequest& request);
   // Frees the shards that have been idle for kIdleLife, and updates the metrics. Call it now and then.
   void Sweep();
@@ -39,12 +37,9 @@ class LocalShards final : public ShardLink {
     std::weak_ptr<const HealthBook> health;
     Micros used_at = 0;
     size_t state_bytes = 0;
-    std::vector<pb::SumsParcel> sums;
-    size_t sums_bytes = 0;
   };
 
   std::unique_ptr<Shard> Borrow(const pb::ShardRequest& request);
-  std::vector<pb::SumsParcel> TakeSums(uint32_t shard);
 
   Archive& archive_;
   CatalogCache catalogs_{archive_};

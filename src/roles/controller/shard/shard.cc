@@ -1,7 +1,6 @@
 #include "roles/controller/shard/shard.h"
 
 #include <google/protobuf/arena.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <future>
@@ -44,8 +43,7 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
       options_{.false_rate = first.settings().settings().false_rate(),
                .shard = first.shard(),
                .shards = first.opening().shards(),
-               .node_sockets = own_traffic.Sockets(),
-               .sums_apart = true} {
+               .node_sockets = own_traffic.Sockets()} {
   if (options_.shard >= options_.shards) throw Error("there is no shard {}", options_.shard);
   const auto& from = first.opening().from();
   if (first.opening().own() && !from.empty()) saved_ = from[0];
@@ -70,8 +68,6 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
 }
 
 void Shard::StartMapper(const std::vector<std::string>& states) {
-  auto& secret = options_.pulse_secret.emplace();
-  if (getentropy(secret.data(), sizeof secret) != 0) throw Error("the kernel gave no secret for the pulses");
   mapper_ = std::make_unique<Mapper>(leases_.catalog(), options_);
   if (!states.empty()) mapper_->Restore(std::vector<std::string_view>(states.begin(), states.end()));
 }
@@ -84,17 +80,10 @@ pb::ShardReply Shard::Step(const pb::ShardRequest& request) {
     mapper_->SetCatalog(leases_.catalog());
   }
   if (!request.batches().empty()) Absorb(request.batches());
-  for (const std::string& trials : request.trials()) mapper_->AddTrials(trials);
-  if (request.lull()) mapper_->BetBetweenRounds();
   if (request.has_round_at_us()) RunRound(request.round_at_us(), reply);
   if (request.save()) *reply.mutable_release() = Save(request.checkpoint());
   HandOver(reply);
   return reply;
-}
-
-void Shard::AddSums(pb::SumsParcel parcel) {
-  for (pb::SumsParcel::Instance& one : *parcel.mutable_instances())
-    mapper_->AddSums(one.span(), one.host(), one.service(), std::move(*one.mutable_sums()));
 }
 
 void Shard::Adopt(const pb::StoredSettings& settings) {
@@ -137,9 +126,6 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
 void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   const Micros start = SystemClock().Steady();
   RoundResult result = mapper_->Decide(now);
-  metrics_.Counter("shed_pulse_spans_total", "Spans whose pulses a shard had no time to test")
-      .Increment(result.shed_spans);
-  for (std::string& trials : result.trials) reply.add_trials(std::move(trials));
   health_->Advance(now, leases_.catalog(), [this](HostId host) { return mapper_->LastAbsorbed(host); });
   version_due_ |= result.version_due;
   rates_due_ |= result.rates_due;

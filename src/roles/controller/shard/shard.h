@@ -26,7 +26,6 @@ class Shard {
         const pb::ShardRequest& first);
 
   pb::ShardReply Step(const pb::ShardRequest& request);
-  void AddSums(pb::SumsParcel parcel);
   // Of its last checkpoint, before compression.
   size_t state_bytes() const { return state_bytes_; }
   // Any thread may read it, even during a step.

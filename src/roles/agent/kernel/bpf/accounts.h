@@ -84,7 +84,6 @@ __noinline uint32_t FindAccount(const struct Visit* visit, struct Flow* flow) {
   if (!its_terms) return 0;
   flow->client_is_here = ClientIsHere(visit);
   flow->longest_request_us = its_terms->longest_request_us;
-  flow->pulses = its_terms->pulses;
   return MayBeOwnCall(visit, flow, instance, its_terms) ? 0 : instance;
 }
 
@@ -186,8 +185,6 @@ __noinline int Book(struct Visit* visit, struct Flow* flow, bool advanced) {
 
   bpf_spin_lock(&instance->lock);
   if (visit->earned.size_class != kPushClass) state->requests += visit->earned.requests;
-  state->unlogged_requests += flow->unlogged_requests;
-  flow->unlogged_requests = 0;
   AccountEarn(&state->account, &client->credit, now, visit->earned);
   visit->covered =
       visit->waits && AccountPays(&state->account, &client->credit, now, visit->budget_ppm, visit->cost);
@@ -215,22 +212,19 @@ RIPPLE_INLINE struct Injector* FreshInjector(void) {
   struct LineState* line = GetLineState();
   if (!line) return 0;
   struct Injector* injector = &line->injector;
-  const uint32_t sat_out = kTrialChanceScale - control.spare_share;
   if ((injector->lease_until ^ control.lease_until_us) | (injector->room_us ^ control.room_us) |
-      (injector->longest_hold_us ^ control.longest_hold_us) | (injector->slots_sat_out ^ sat_out)) {
+      (injector->longest_hold_us ^ control.longest_hold_us)) {
     injector->lease_until = control.lease_until_us;
     injector->longest_hold_us = control.longest_hold_us;
     injector->room_us = control.room_us;
-    injector->slots_sat_out = sat_out;
   }
   return injector;
 }
 
-RIPPLE_INLINE void NoteMark(const struct Visit* visit, struct Flow* flow, uint32_t lane, uint32_t seat) {
+RIPPLE_INLINE void NoteMark(const struct Visit* visit, struct Flow* flow, uint32_t lane) {
   ConnectionNoteHold(&flow->connection, visit->now_us, flow->longest_request_us);
   flow->was_held = true;
   flow->lane = lane;
-  flow->seat = seat;
 }
 
 // For a message that has been drawn against its rule's share. Returns false if it can't be a trial.
@@ -270,6 +264,6 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow, const struct Mom
   __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
   visit->trial = result;
   visit->budget_ppm = Least(moment->rule.budget_ppm, kBudgetMaxPpm);
-  if (result.outcome == kTrialMarked) NoteMark(visit, flow, LaneOfHold(result.hold_us), 0);
+  if (result.outcome == kTrialMarked) NoteMark(visit, flow, LaneOfHold(result.hold_us));
   return 0;
 }

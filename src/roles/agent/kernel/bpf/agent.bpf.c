@@ -37,16 +37,11 @@ __noinline int FollowPlan(struct __sk_buff* skb, struct Visit* visit, struct Flo
 // A chain of calls has 512 bytes of stack in all, and Linux 6.1 rounds each function's up to 32.
 DEFINE_MAP(moment_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct Moment);
 
-// A message that is `chosen` is a single trial, unless a pulse holds it.
-RIPPLE_INLINE void TryHold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow, bool chosen) {
-  if (!chosen && !visit->pulse_due) return;
-  if (MayShareHold(visit, flow)) chosen = visit->may_be_pulsed = false;
-  if (visit->pulse_due) Pulse(skb, visit, flow);
-  if (chosen && visit->trial.outcome != kTrialMarked) {
-    struct Moment* moment = bpf_map_lookup_elem(&moment_scratch, COPY(0U));
-    if (moment && ComesBackUnchanged(skb, visit->hook.ingress) && PrepareMoment(visit, flow, moment))
-      RunTrial(visit, flow, moment);
-  }
+RIPPLE_INLINE void TryHold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+  if (MayShareHold(visit, flow)) return;
+  struct Moment* moment = bpf_map_lookup_elem(&moment_scratch, COPY(0U));
+  if (moment && ComesBackUnchanged(skb, visit->hook.ingress) && PrepareMoment(visit, flow, moment))
+    RunTrial(visit, flow, moment);
   if (visit->trial.outcome == kTrialMarked) NoteNestedHold(visit, flow);
 }
 
@@ -96,7 +91,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   if (record_messages && flow->instance != 0 && !ServerIsNew(skb, visit, flow) &&
       !ClientIsNewCallee(visit, flow)) {
     NoteJumbo(skb, visit);
-    TryHold(skb, visit, flow, CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit));
+    if (CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit)) TryHold(skb, visit, flow);
   }
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
   if (record_messages && StartsMessage(visit)) ReportMessage(visit, flow);
@@ -241,13 +236,12 @@ SEC("tc") int on_line_exit(struct __sk_buff* skb) {
   struct LaneRoute* route = RouteOf(state, lane);
   if (TagOf(skb) == kTagPrimer) route->open = true;
   if (TagOf(skb) == kTagProbe) {
-    EmitRelease(kEventProbe, &probe_route, probe_route.primed_ns);
+    EmitRelease(kEventProbe, &probe_route);
   } else if (!IsFromLine(skb) && TagOf(skb) != kTagFiller) {
     return Consume();
   }
   if (route->exit_us == 0) {
     route->exit_us = bpf_ktime_get_ns() / 1000;
-    if (lane != kProbeLane) state->injector.lanes[LaneOf(skb)].door = 0;
     __sync_fetch_and_and(&timed_lanes, ~(1U << lane));
   }
   __sync_fetch_and_add(&route->queued, -1);

@@ -3,9 +3,9 @@
 #pragma once
 
 #include "roles/agent/kernel/bpf/accounts.h"
+#include "roles/agent/kernel/bpf/jumbo.h"
 #include "roles/agent/kernel/bpf/line.h"
 #include "roles/agent/kernel/bpf/long_replies.h"
-#include "roles/agent/kernel/bpf/pulses.h"
 #include "roles/agent/kernel/bpf/sensor.h"
 
 enum { kOverlapMemoryMessages = 32 };
@@ -100,8 +100,7 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
                      (StartsMessage(visit) && visit->silence_us >= kClearSilenceUs);
   const bool holdable = CanBeHeld(visit, flow) && (opens || !IsInBulk(visit, flow));
   const bool chosen = clear && holdable && IsChosen(flow->request_share);
-  if (another && StartsMessage(visit)) MeetSlot(visit, flow, holdable);
-  if (chosen || visit->pulse_due || !Defer(visit, flow)) Settle(visit, flow);
+  if (chosen || !Defer(visit, flow)) Settle(visit, flow);
   return chosen;
 }
 

@@ -17,8 +17,7 @@ enum { kPass = TC_ACT_UNSPEC };
 // TC_ACT_STOLEN.
 RIPPLE_INLINE int Consume(void) { return bpf_redirect(0, 0); }
 
-// While a packet is away from its path, skb->tc_index says what it is, and its low byte holds the lane and
-// the seat.
+// While a packet is away from its path, skb->tc_index says what it is, and its low byte holds the lane.
 enum {
   kTagMask = 0xff00,
   kTagPrimer = 0xd000,
@@ -44,12 +43,11 @@ uint32_t timed_lanes __attribute__((aligned(64)));
 
 RIPPLE_INLINE uint32_t TagOf(const struct __sk_buff* skb) { return skb->tc_index & kTagMask; }
 RIPPLE_INLINE uint32_t LaneOf(const struct __sk_buff* skb) { return skb->tc_index % kLaneCount; }
-RIPPLE_INLINE uint32_t SeatOf(const struct __sk_buff* skb) { return skb->tc_index / kLaneCount % kLaneSeats; }
 RIPPLE_INLINE bool IsFromLine(const struct __sk_buff* skb) {
   return TagOf(skb) == kTagHeld || TagOf(skb) == kTagFollower;
 }
 
-// For any packet in the line. That of a probe has no seats, and its number takes the place of one.
+// For any packet in the line. A probe has a device of its own.
 RIPPLE_INLINE uint32_t DeviceOf(const struct __sk_buff* skb) {
   return !IsFromLine(skb) && (skb->tc_index & ~kTagMask) == kProbeLane ? kProbeLane : LaneOf(skb);
 }
@@ -111,13 +109,8 @@ RIPPLE_INLINE void Overfill(struct __sk_buff* skb, uint32_t lane, struct LaneRou
   }
 }
 
-// Packets that share a lane share its way back.
-RIPPLE_INLINE uint32_t DoorOf(const struct __sk_buff* skb, const struct Visit* visit) {
-  return skb->ifindex << 2 | visit->hook.ingress << 1 | visit->leaving;
-}
-
 // Holds the packet in the lane that its trial has claimed.
-__noinline int HoldFirst(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+__noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   struct LineState* line = GetLineState();
   if (!visit || !flow || !line) return kPass;
   const uint32_t lane = flow->lane % kLaneCount;
@@ -128,8 +121,7 @@ __noinline int HoldFirst(struct __sk_buff* skb, struct Visit* visit, struct Flow
                               .budget_ppm = visit->budget_ppm,
                               .hold_us = visit->trial.hold_us,
                               .ingress = visit->hook.ingress,
-                              .leaving = visit->leaving,
-                              .seated_ns = {visit->now_ns}};
+                              .leaving = visit->leaving};
   if (!EnsureEthernetHeader(skb)) {
     __sync_fetch_and_add(&counters.failed_holds, 1);
     return kPass;
@@ -143,7 +135,6 @@ __noinline int HoldFirst(struct __sk_buff* skb, struct Visit* visit, struct Flow
     return SendBack(skb, route);
   }
   WatchTimer(lane, visit->now_us + visit->trial.hold_us);
-  if (visit->trial.odds == 0) line->injector.lanes[lane].door = DoorOf(skb, visit);
   flow->held_at_us = visit->now_us;
   flow->holding = visit->from_client ? kHoldingRequest : kHoldingReply;
   skb->tc_index = kTagHeld | lane;
@@ -202,26 +193,6 @@ __noinline int Follow(struct __sk_buff* skb, const struct Flow* flow, bool may_w
   return bpf_redirect(lane_ifindexes[lane], 0);
 }
 
-// Holds the packet in the seat that a pulse has found for it, unless that lane's hold has ended meanwhile.
-RIPPLE_INLINE int RideAlong(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
-  flow->holding = kHoldingRequest;
-  struct LineState* line = GetLineState();
-  if (!line || !JoinLane(skb, visit, flow)) {
-    flow->holding = kHoldingNothing;
-    return kPass;
-  }
-  const uint32_t lane = flow->lane % kLaneCount;
-  const uint32_t seat = flow->seat % kLaneSeats;
-  line->routes[lane].seated_ns[seat] = visit->now_ns;
-  skb->tc_index = kTagHeld | seat * kLaneCount | lane;
-  return bpf_redirect(lane_ifindexes[lane], 0);
-}
-
-// For a visit that is marked.
-RIPPLE_INLINE int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
-  return flow && flow->seat != 0 ? RideAlong(skb, visit, flow) : HoldFirst(skb, visit, flow);
-}
-
 RIPPLE_INLINE int64_t CountInFlight(struct LineState* line, uint32_t lane, int64_t more) {
   return __sync_fetch_and_add(&line->injector.lanes[IndexBelow(lane, kLaneCount)].in_flight, more);
 }
@@ -251,11 +222,10 @@ __noinline int EndOverdueHolds(struct __sk_buff* skb) {
   return 0;
 }
 
-__noinline int EmitRelease(enum EventKind kind, struct LaneRoute* route, uint64_t held_ns) {
+__noinline int EmitRelease(enum EventKind kind, struct LaneRoute* route) {
   if (!route) return 0;
-  struct Event event = {.time_ns = held_ns, .hold_us = route->hold_us, .kind = kind};
-  if (held_ns > route->primed_ns) event.hold_us -= Least((held_ns - route->primed_ns) / 1000, event.hold_us);
-  event.detail = (bpf_ktime_get_ns() - held_ns) / 1000;
+  struct Event event = {.time_ns = route->primed_ns, .hold_us = route->hold_us, .kind = kind};
+  event.detail = (bpf_ktime_get_ns() - route->primed_ns) / 1000;
   Emit(&event);
   return 0;
 }
@@ -266,10 +236,9 @@ RIPPLE_INLINE bool Restore(struct __sk_buff* skb) {
   if (!line) return false;
   const uint32_t lane = LaneOf(skb);
   struct LaneRoute* route = &line->routes[lane];
-  uint64_t* seated_ns = &route->seated_ns[SeatOf(skb)];
-  if (TagOf(skb) == kTagHeld && *seated_ns != 0) {
-    EmitRelease(kEventRelease, route, *seated_ns);
-    *seated_ns = 0;
+  if (TagOf(skb) == kTagHeld && !route->back) {
+    EmitRelease(kEventRelease, route);
+    route->back = true;
   }
   NoteReturn(lane);
   // The bucket must be full again for the next hold, however late this one has ended.

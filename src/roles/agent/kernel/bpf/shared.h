@@ -3,12 +3,12 @@
 
 #include <stdint.h>
 
-#include "engine/pulse/pulser.h"
+#include "engine/budget/trial.h"
 
 enum {
   // Raise when `instances`, `credits` or `line_state` change: a new agent takes them over from the
   // last.
-  kStateLayout = 7,
+  kStateLayout = 8,
 
   kMaxInstances = 4096,
   kMaxListeners = 16384,
@@ -81,29 +81,20 @@ enum EventKind {
   kEventRelease,      // a held packet has left the line. time_ns: its trial's; detail: microseconds held
   kEventProbe,        // the same for a probe
   kEventDelivered,    // in this span, a datagram of the flow has passed the host's firewall
-  kEventSlot,     // an instance's first request in a slot. It has `slot` in place of `tuple`, like the next
-  kEventPulse,    // a request in a marked slot. detail: a PulseFate
-  kEventFailure,  // a socket has given up connecting. name: as for its SYN; detail: its owner ID
+  kEventFailure,      // a socket has given up connecting. name: as for its SYN; detail: its owner ID
 };
 
-RIPPLE_INLINE bool HasTuple(uint32_t kind) {
-  return kind != kEventRelease && kind != kEventProbe && kind != kEventSlot && kind != kEventPulse;
-}
-
-enum PulseFate { kPulsePassed, kPulseWaited, kPulseCharged };
+RIPPLE_INLINE bool HasTuple(uint32_t kind) { return kind != kEventRelease && kind != kEventProbe; }
 
 // Which end of the connection this host is. Messages are reported once for each end, so never as kSideLocal.
 enum Side { kSideOutbound, kSideInbound, kSideLocal };
 
 struct Event {
   uint64_t time_ns;  // CLOCK_MONOTONIC, before any hold
-  union {
-    struct Tuple tuple;
-    struct SlotNote slot;
-  };
+  struct Tuple tuple;
   uint32_t name;
   uint32_t detail;
-  uint16_t odds;  // 0 if there was no trial, as for a request that a pulse has marked
+  uint16_t odds;  // 0 if there was no trial
   union {
     uint16_t hold_us;
     // Of a request at its client, which has no trial: from `time_ns` until it left, in kHandshakeStepUs.
@@ -174,8 +165,6 @@ struct InstanceState {
   uint64_t trials;
   uint64_t holds;
   struct Account account;
-  struct Pulser pulser;
-  uint32_t unlogged_requests;  // for its next SlotNote
 };
 
 // The value of the map `instances`. The kernel hides the lock from the process.
@@ -194,10 +183,8 @@ struct Terms {
   uint16_t some_clients_are_own;  // or unsure; the map `own_clients` has them
   uint16_t all_clients_are_own;
   uint16_t all_clients_are_unsure;
-  uint16_t pulses;  // whether it has any order
   uint16_t is_pod;
   uint16_t is_leased;  // so its listeners are just as it has bound them
-  struct PulseRules pulse_rules;
 };
 
 struct CreditKey {
@@ -267,13 +254,9 @@ struct Flow {
   uint32_t deferred_bytes;
   uint32_t settled_us;  // the low bits of the time at which the flow last went to the account
   struct Connection connection;
-  uint32_t unlogged_requests;  // as in InstanceState, and not yet there
-  uint32_t held_period;        // see nested_holds.h; 0 unless a held request is unanswered
+  uint32_t held_period;  // see nested_holds.h; 0 unless a held request is unanswered
   struct Round round;
-  uint8_t lane;  // of its latest hold, like the next
-  uint8_t seat;
-  uint8_t pulses;    // its instance has an order
-  uint8_t in_pulse;  // its latest request came in a marked slot
+  uint8_t lane;  // of its latest hold
   uint8_t spared;
   uint8_t client_kind;    // see new_clients.h, like the next
   uint8_t greeting;       // 0 unless its client must be known for a while
@@ -347,8 +330,8 @@ struct LaneRoute {
   uint16_t hold_us;
   uint8_t ingress;
   uint8_t leaving;
-  uint8_t open;                    // a primer has come through the lane
-  uint64_t seated_ns[kLaneSeats];  // the time of each held packet; 0 once it is back
+  uint8_t open;  // a primer has come through the lane
+  uint8_t back;  // and so has the held packet
 };
 
 struct HoldNotice {

@@ -45,8 +45,6 @@ struct Visit {
   bool waits;           // behind a held packet
   bool covered;         // and the budget has paid for that
   uint16_t budget_ppm;  // of the rule behind its trial, or behind the hold that it waits for
-  bool pulse_due;
-  bool may_be_pulsed;
   struct Load earned;
   struct Load cost;  // of delaying it
   struct TrialResult trial;
@@ -59,7 +57,6 @@ RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
   visit->covered = false;
   visit->extra_turn = false;
   visit->ends_round = false;
-  visit->pulse_due = false;
   visit->trial = TrialRefused(kTrialNotChosen);
 }
 

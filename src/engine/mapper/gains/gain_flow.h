@@ -1,0 +1,69 @@
+// A service's gain on another is how many calls to that one its requests wait for, on average. This follows
+// one service's requests down the call graph, and counts the calls that they cause at each step.
+//
+// At each step the requests that it follows are some of one client's. The samples show what that client's
+// requests do, but not which of them are the followed ones. So the estimate takes them to be like the rest,
+// the upper end takes them to be those that make the most calls, and the lower end those that make the
+// fewest.
+//
+// Invariant: the upper end only ever falls by evidence. With no sample, every call may be a followed
+// request's. Where a way is hidden, every request at its far end may be. Where calls are not counted at all,
+// there is no upper end. docs/internals/gains.md lists what is assumed.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <vector>
+
+#include "engine/mapper/gains/call_graph.h"
+#include "proto/evidence.pb.h"
+
+namespace ripplemap {
+
+using Gain = pb::TestRecord::Gain;
+
+// The arguments must outlive it.
+class GainFlow {
+ public:
+  GainFlow(const CallGraph& graph, const Catalog& catalog, ServiceId from);
+
+  Gain On(ServiceId dependency) const;
+
+ private:
+  // Calls, for each request of `from_`.
+  struct Flow {
+    double low = 0;
+    double estimate = 0;
+    double high = 0;
+    bool seen = false;  // `high` is more than the allowance for a small sample
+  };
+  // What reaches a service from one of its callers.
+  struct Inflow {
+    Flow flow;
+    double all = 0;       // the caller's calls, whoever they are for
+    double messages = 1;  // for each call
+  };
+  using Inflows = boost::container::flat_map<ServiceId, Inflow>;  // by caller
+
+  void Order(ServiceId id);
+  // Returns whether any flow has grown.
+  bool Pass(ServiceId id);
+  Flow Through(ServiceId id, ServiceId callee, const CallGraph::Link& link) const;
+  void FindHiddenWays();
+  void Hide(ServiceId first);
+  double ForEachRequest(ServiceId id, double count) const;
+  const char* WhyNoHigh(ServiceId dependency) const;
+
+  const CallGraph& graph_;
+  const Catalog& catalog_;
+  const ServiceId from_;
+  const double requests_per_span_;
+  std::vector<ServiceId> order_;  // callees before their callers, except in a cycle
+  absl::flat_hash_map<ServiceId, Inflows> into_;
+  absl::flat_hash_set<ServiceId> hidden_;     // a way that can't be followed may lead to these
+  absl::flat_hash_set<ServiceId> uncounted_;  // and calls that no record counts
+  bool all_hidden_ = false;                   // the ways are too many, or too long
+};
+
+}  // namespace ripplemap
