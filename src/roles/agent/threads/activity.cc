@@ -8,11 +8,13 @@ namespace ripplemap::threads {
 namespace {
 
 // Fitted: a pool's ways of waiting differ by up to this many bytes of stack.
-constexpr uint64_t kIdleDepth = 256;
+constexpr uint64_t kIdleDepth = 128;
 // The kernel can report a wake-up just before the sleep that it ends.
 constexpr Nanos kFallingAsleep = 20'000;
 // Loops round their timeouts up to milliseconds, so one timer's deadline varies by this much.
 constexpr Nanos kRounding = 1'100'000;
+// The same for a timerfd that is set again for the time that remains.
+constexpr Nanos kResetting = 50'000;
 constexpr size_t kMostIdlePlaces = 8;
 constexpr size_t kMostTimers = 64;
 
@@ -50,6 +52,9 @@ void Activity::Add(const ThreadEvent& event) {
       return ReadPipe(event);
     case kOtherInput:
       return ReadOther(event);
+    case kThreadRuns:
+      Running(event.thread, event.time);
+      return;
     case kThreadSetsAlarm: {
       Thread& thread = Running(event.thread, event.time);
       thread.alarm_stack = event.stack;
@@ -90,8 +95,7 @@ Activity::Thread& Activity::Running(uint32_t id, Nanos now) {
     burst_.until = 0;  // nothing that was seen woke it
     SetAwake(thread, true, now);
   }
-  if (now < burst_.until && burst_.input && thread.input != burst_.input &&
-      !HandlesAnother(thread, burst_.input))
+  if (IsAlone(now) && burst_.input && thread.input != burst_.input && !HandlesAnother(thread, burst_.input))
     TakeUp(thread, burst_.input);
   return thread;
 }
@@ -125,6 +129,13 @@ bool Activity::IsInside(const Thread& thread, const Sleep& sleep) const {
   return sleep.stack + kIdleDepth < thread.least_deep;
 }
 
+void Activity::NoteSleep(Thread& thread, Sleep& sleep) const {
+  thread.least_deep = std::max(thread.least_deep, sleep.stack);
+  thread.least_deep_since_answer = std::max(thread.least_deep_since_answer, sleep.stack);
+  sleep.inside = sleep.stack != 0 && IsInside(thread, sleep);
+  if (!sleep.inside) thread.handles = nullptr;
+}
+
 void Activity::GoToSleep(const ThreadEvent& event) {
   Thread& thread = Running(event.thread, event.time);
   const Nanos alarm = std::exchange(thread.alarm, kNever);
@@ -139,18 +150,14 @@ void Activity::GoToSleep(const ThreadEvent& event) {
   }
 
   Stir(thread.input, event.time);
-  thread.least_deep = std::max(thread.least_deep, event.stack);
-  sleep.inside = IsInside(thread, sleep);
-  if (!sleep.inside) thread.handles = nullptr;
+  NoteSleep(thread, sleep);
   if (thread.handles && sleep.kind == kSleepsOnOneFile) thread.handles->reader_blocked = true;
   // A thread that goes back to the sleep from which an input woke it was waiting for something else.
   const bool goes_on = sleep.inside && sleep.stack != thread.woken_from &&
                        (sleep.kind == kSleepsOnFutex || sleep.kind == kSleepsForTime);
   if (!goes_on) thread.sole_until = thread.roused = 0;
-  if (sleep.deadline != kNever && std::abs(sleep.deadline - thread.sleep.deadline) > kRounding) {
-    thread.timer_input = thread.input;
-    thread.timer_set = event.time;
-  }
+  if (sleep.deadline != kNever && std::abs(sleep.deadline - thread.timer.deadline) > kRounding)
+    thread.timer = {sleep.deadline, event.time, thread.input};
   thread.sleep = sleep;
   SetAwake(thread, false, event.time);
 }
@@ -160,17 +167,23 @@ void Activity::Wake(const ThreadEvent& event) {
   const Thread* waker = event.waker == 0 ? nullptr : &Running(event.waker, now);
   Thread& thread = Find(event.thread);
   if (IsRuntimesMonitor(thread)) return;
-  if (thread.awake) {
-    thread.woken_early = now;
-    thread.sleep = {.began = now, .inside = !is_go_};
+  if (thread.awake || thread.sleep.began == 0) {
+    // Its sleep was not seen: it had not quite begun, or it began before the following.
+    thread.woken_early = thread.awake ? now : 0;
+    thread.sleep = {static_cast<SleepKind>(event.how), event.stack, thread.woken_early};
+    NoteSleep(thread, thread.sleep);
+    thread.sole_until = 0;
   }
   if (waker != nullptr) {
     WakeByThread(thread, *waker, now);
-  } else if (now >= thread.sleep.deadline) {
-    WakeByTimer(thread, now);
+  } else if (const Timer* timer = DueTimer(thread, now)) {
+    WakeByTimer(thread, *timer, now);
   } else {
-    const Nanos deadline = deadlines_.empty() ? kNever : *deadlines_.begin();
-    burst_ = {now, awake_.empty() ? std::min(deadline, FirstTimer()) : 0};
+    if (awake_.empty()) {
+      burst_ = {now, std::min(deadlines_.empty() ? kNever : *deadlines_.begin(), FirstTimer())};
+    } else {
+      ++burst_.stirrings;
+    }
     thread.roused = now;
     thread.roused_from = thread.sleep;
     thread.woken_from = thread.sleep.stack;
@@ -189,10 +202,13 @@ void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
   const bool polls_lock =
       !is_go_ && sleep.kind == kSleepsOnFutex && sleep.deadline - sleep.began <= kTimerMargin;
   const bool is_idle = (!sleep.inside || sleep.kind == kSleepsOnOneFile) && !polls_lock && !thread.handles;
-  if (!same_request && IsOpen(own) && !is_idle) return;
+  if (!same_request && IsOpen(own) && !is_idle) {
+    if (input && thread.handles && !polls_lock) input->strayed = true;
+    return;
+  }
 
   const bool again = input == thread.input && thread.was_sole_until != 0;
-  const bool sole = IsSole(waker, now) && (again || sleep.began < input->arrived) &&
+  const bool sole = GroundOf(waker, now) != Ground::kNone && (again || sleep.began < input->arrived) &&
                     sleep.deadline > input->arrived + kTimerMargin;
   if (!sole && same_request && now < thread.sole_until) return;
   if (!sole) return TakeUp(thread, input);
@@ -205,29 +221,43 @@ void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
   thread.woken_from = sleep.stack;
 }
 
-void Activity::WakeByTimer(Thread& thread, Nanos now) {
-  if (Request* request = RequestOf(thread.timer_input);
-      request != nullptr && request != thread.handles.get()) {
-    request->timer_set = std::min(request->timer_set, thread.timer_set);
+const Activity::Timer* Activity::DueTimer(const Thread& thread, Nanos now) const {
+  if (now >= thread.sleep.deadline) return &thread.timer;
+  if (thread.sleep.kind == kSleepsOnFutex) return nullptr;
+  for (const auto& [object, timer] : timers_) {
+    if (thread.sleep.began - kFallingAsleep <= timer.deadline && timer.deadline <= now &&
+        now - timer.deadline < kTimerMargin)
+      return &timer;
+  }
+  return nullptr;
+}
+
+void Activity::WakeByTimer(Thread& thread, const Timer& timer, Nanos now) {
+  if (Request* request = RequestOf(timer.input); request != nullptr && request != thread.handles.get()) {
+    request->timer_set = std::min(request->timer_set, timer.set);
     request->timer_fired = now;
   }
-  if (!thread.sleep.inside && thread.timer_input != thread.input) TakeUp(thread, thread.timer_input);
+  if (!thread.sleep.inside && timer.input != thread.input) TakeUp(thread, timer.input);
 }
 
 void Activity::SetTimer(const ThreadEvent& event) {
-  Running(event.thread, event.time);
-  timers_[event.object] = event.instant;
+  const Thread& thread = Running(event.thread, event.time);
+  Timer& timer = timers_[event.object];
+  if (std::abs(event.instant - timer.deadline) > kResetting)
+    timer = {.set = event.time, .input = thread.input};
+  timer.deadline = event.instant;
+  pipes_[event.object] = timer.input;  // a timerfd has its timer's address
   if (timers_.size() <= kMostTimers) return;
-  for (const auto& [timer, deadline] : std::exchange(timers_, {}))
-    unlisted_timers_until_ = std::max(unlisted_timers_until_, deadline);
+  for (const auto& [object, dropped] : std::exchange(timers_, {}))
+    unlisted_timers_until_ = std::max(unlisted_timers_until_, dropped.deadline);
 }
 
 // A timer that was due before the whole process last went to sleep has had its effect.
 Nanos Activity::FirstTimer() {
   Nanos first = unlisted_timers_until_ > asleep_since_ ? 0 : kNever;
   if (timers_.empty()) return first;
-  absl::erase_if(timers_, [&](const auto& timer) { return timer.second < asleep_since_; });
-  for (const auto& [timer, deadline] : timers_) first = std::min(first, deadline);
+  absl::erase_if(timers_, [&](const auto& timer) { return timer.second.deadline < asleep_since_; });
+  for (const auto& [object, timer] : timers_) first = std::min(first, timer.deadline);
   return first;
 }
 
@@ -248,7 +278,15 @@ void Activity::ReadOther(const ThreadEvent& event) {
   burst_.until = 0;
   Thread& thread = Running(event.thread, event.time);
   thread.roused = 0;
-  TakeUp(thread, IsOpen(thread.handles.get()) ? thread.input : nullptr);
+  thread.sole_until = thread.was_sole_until = 0;
+}
+
+void Activity::PassOver(const ThreadEvent& event) {
+  Thread& thread = Running(event.thread, event.time);
+  if (event.kind != kSocketReads || thread.roused <= burst_.began || !Coincide(thread.roused, event.instant))
+    return;
+  thread.roused = 0;
+  --burst_.stirrings;
 }
 
 Nanos Activity::Arrival(const ThreadEvent& read, Nanos stamp) {
@@ -294,12 +332,14 @@ void Activity::ReadRequest(const ThreadEvent& read, const std::shared_ptr<Input>
   Read(read, input, false);
   Thread& thread = Find(read.thread);
   ActorIn(read, thread).handles = input->request;
+  input->request->taken_over = taken_over_;
+  // A loop is found in its poll. A pool's thread may have waited for locks since it left its place.
+  const uint64_t between = std::exchange(thread.least_deep_since_answer, 0);
+  const uint64_t place = thread.sleep.kind == kSleepsOnFiles ? thread.sleep.stack : between;
   auto& places = thread.idle_places;
-  if (thread.sleep.began <= thread.last_answered || thread.sleep.stack == 0 ||
-      std::ranges::find(places, thread.sleep.stack) != places.end())
-    return;
+  if (between == 0 || std::ranges::find(places, place) != places.end()) return;
   if (places.size() == kMostIdlePlaces) places.erase(places.begin());
-  places.push_back(thread.sleep.stack);
+  places.push_back(place);
 }
 
 bool Activity::HasRival(const Input& input) const {
@@ -310,14 +350,14 @@ bool Activity::HasRival(const Input& input) const {
          });
 }
 
-bool Activity::IsSole(const Actor& actor, Nanos now) const {
+Ground Activity::GroundOf(const Actor& actor, Nanos now) const {
   const Input* input = actor.input.get();
-  if (input == nullptr || !input->request) return false;
-  if (burst_.input == actor.input && now + kTimerMargin < burst_.until) return true;
-  if (actor.handles == input->request && (input->blocked_reader || actor.sole_until == kNever) &&
-      !others_answer_)
-    return !input->request->TimerSpans(input->arrived);
-  return now < actor.sole_until && !HasRival(*input);
+  if (input == nullptr || !input->request) return Ground::kNone;
+  if (burst_.input == actor.input && IsAlone(now + kTimerMargin)) return Ground::kFirm;
+  if (now < actor.sole_until && !HasRival(*input))
+    return actor.sole_until == kNever ? Ground::kJob : Ground::kFirm;
+  const bool in_order = input->blocked_reader && actor.handles == input->request;
+  return in_order && !input->request->TimerSpans(input->arrived) ? Ground::kJob : Ground::kNone;
 }
 
 Step Activity::Send(const ThreadEvent& send) {
@@ -333,13 +373,13 @@ Step Activity::Send(const ThreadEvent& send) {
     }
   }
   Stir(thread.input, send.time);
-  return {thread.input, IsSole({thread.input, thread.sole_until, actor.handles}, send.time)};
+  return {thread.input, GroundOf({thread.input, thread.sole_until, actor.handles}, send.time)};
 }
 
 Step Activity::SendFirst(const ThreadEvent& send, const Step& dial, Nanos dialled) {
   if (dialled < burst_.began) burst_.until = 0;  // the handshake's end came from outside
   Step step = Send(send);
-  if (step.input == dial.input) return {step.input, step.sole || dial.sole};
+  if (step.input == dial.input) return {step.input, std::max(step.ground, dial.ground)};
   Thread& thread = Find(send.thread);
   if (HandlesAnother(ActorIn(send, thread), dial.input) || (step.input && !IsOpen(RequestOf(dial.input))))
     return step;
@@ -347,18 +387,14 @@ Step Activity::SendFirst(const ThreadEvent& send, const Step& dial, Nanos dialle
   return dial;
 }
 
-Step Activity::Answer(const ThreadEvent& send, Request& request) {
-  others_answer_ |=
-      request.reader_blocked && request.reader != ActorOf(send) && request.carrier != Carrier::kDelivery;
-  Step step = Send(send);
+void Activity::NoteAnswer(const ThreadEvent& send, Request& request) {
+  if (request.reader_blocked && request.reader != ActorOf(send) && request.carrier != Carrier::kDelivery)
+    *taken_over_ = send.time;
   Thread& thread = Find(send.thread);
-  thread.last_answered = send.time;
+  thread.least_deep_since_answer = 0;
   Actor& actor = ActorIn(send, thread);
-  const bool handles = actor.handles.get() == &request;
-  if (handles) actor.handles = nullptr;
-  request.closed = handles || RequestOf(step.input) == &request;
-  request.in_program_order = handles && !others_answer_;
-  return step;
+  request.in_program_order = actor.handles.get() == &request;
+  if (request.in_program_order) actor.handles = nullptr;
 }
 
 }  // namespace ripplemap::threads

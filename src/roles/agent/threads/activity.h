@@ -15,8 +15,8 @@
 // Each
 //   of them either slept inside this request's job, or acted within kBriefRun. No timer of theirs was near,
 //   and nothing else worked for the request meanwhile.
-// - In program order. The same, but the sender read the request and has never left its job. Others may then
-//   work for the request too, unless a timer woke them.
+// - In program order. The sender read the request, made the call, slept on the call's socket alone, and has
+//   never left its job. Others may then work for the request too, unless a timer woke them.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -48,12 +48,14 @@ class Activity {
   void ReadRequest(const ThreadEvent& read, const std::shared_ptr<Input>& input);
   // For what carries no request on, such as the end of a connection.
   void ReadOther(const ThreadEvent& event);
+  // For a send or a read that only keeps a connection going.
+  void PassOver(const ThreadEvent& event);
 
   Step Send(const ThreadEvent& send);
   // For a connection's first send, which waited for the handshake that `dial` began at `dialled`.
   Step SendFirst(const ThreadEvent& send, const Step& dial, Nanos dialled);
-  // For the first send after `request`. Says in it whether that came in program order.
-  Step Answer(const ThreadEvent& send, Request& request);
+  // After Send(), for a request that it answers. Says in that whether the answer came in program order.
+  void NoteAnswer(const ThreadEvent& send, Request& request);
 
   size_t size() const { return threads_.size() + goroutines_.size() + pipes_.size() + timers_.size(); }
 
@@ -64,6 +66,12 @@ class Activity {
     Nanos began = 0;
     Nanos deadline = kNever;
     bool inside = false;  // of a job
+  };
+
+  struct Timer {
+    Nanos deadline = kNever;
+    Nanos set = 0;
+    std::shared_ptr<Input> input;  // under which it was set
   };
 
   // A thread or a goroutine.
@@ -87,10 +95,9 @@ class Activity {
     uint64_t woken_from = 0;   // the place from which this input woke it
     uint64_t alarm_stack = 0;
     Nanos alarm = kNever;
-    std::shared_ptr<Input> timer_input;  // under which it took its present deadline
-    Nanos timer_set = 0;
-    Nanos last_answered = 0;
+    Timer timer;  // the one for which it last slept
     uint64_t least_deep = 0;
+    uint64_t least_deep_since_answer = 0;
     absl::InlinedVector<uint64_t, 4> idle_places;
     bool naps = false;
     bool uses_sockets = false;
@@ -99,7 +106,8 @@ class Activity {
   // The time since something outside last woke a process that was wholly asleep.
   struct Burst {
     Nanos began = 0;
-    Nanos until = 0;  // the first deadline that stood then, or 0 once something else has come in
+    Nanos until = 0;    // the first deadline that stood then, or 0 once something else has come in
+    int stirrings = 0;  // further wake-ups from outside, that are not known to be harmless
     std::shared_ptr<Input> input;
   };
 
@@ -109,29 +117,32 @@ class Activity {
   void SetAwake(Thread& thread, bool awake, Nanos now);
   bool IsRuntimesMonitor(const Thread& thread) const { return is_go_ && thread.naps && !thread.uses_sockets; }
   bool IsInside(const Thread& thread, const Sleep& sleep) const;
+  void NoteSleep(Thread& thread, Sleep& sleep) const;
   void GoToSleep(const ThreadEvent& event);
   void Wake(const ThreadEvent& event);
   void WakeByThread(Thread& thread, const Thread& waker, Nanos now);
-  void WakeByTimer(Thread& thread, Nanos now);
+  void WakeByTimer(Thread& thread, const Timer& timer, Nanos now);
+  const Timer* DueTimer(const Thread& thread, Nanos now) const;
+  bool IsAlone(Nanos until) const { return until < burst_.until && burst_.stirrings == 0; }
   void SetTimer(const ThreadEvent& event);
   void ReadPipe(const ThreadEvent& event);
   Nanos FirstTimer();
   Nanos EndOfBriefRun(const Sleep& sleep, Nanos woken);
-  bool IsSole(const Actor& actor, Nanos now) const;
+  Ground GroundOf(const Actor& actor, Nanos now) const;
   bool HasRival(const Input& input) const;
 
   absl::flat_hash_map<uint32_t, std::unique_ptr<Thread>> threads_;
   absl::flat_hash_map<uint64_t, Goroutine> goroutines_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Input>>
-      pipes_;  // that it writes, with the last writer's input
-  absl::flat_hash_map<uint64_t, Nanos> timers_;
-  absl::btree_multiset<Nanos> deadlines_;  // of the sleeping threads
+      pipes_;                                    // that it writes, with the last writer's input
+  absl::flat_hash_map<uint64_t, Timer> timers_;  // that belong to no sleep
+  absl::btree_multiset<Nanos> deadlines_;        // of the sleeping threads
   std::vector<const Thread*> awake_;
   Burst burst_;
   Nanos asleep_since_ = 0;
   Nanos unlisted_timers_until_ = 0;
   bool is_go_ = false;
-  bool others_answer_ = false;  // a request was answered by another than its reader, which had blocked for it
+  std::shared_ptr<Nanos> taken_over_ = std::make_shared<Nanos>(INT64_MIN);  // as in Request
 };
 
 }  // namespace ripplemap::threads

@@ -26,6 +26,7 @@ struct Input;
 // One turn of a client's on one connection, or a delivery.
 struct Request {
   Carrier carrier = Carrier::kNetwork;
+  uint64_t socket = 0;
   uint64_t reader = 0;   // the thread or goroutine
   Nanos usual_wait = 0;  // of a delivery: for the earlier messages on its connection
   bool has_calls = false;
@@ -37,7 +38,9 @@ struct Request {
   Nanos last_answered = kNever;  // when the answer's last piece was sent
   uint32_t answer = 0;
   bool closed = false;
-  bool in_program_order = false;  // its reader answered it, and is trusted to be the only one that would
+  bool in_program_order = false;  // its reader answered it without leaving its job
+  // When its process last had a request answered by another than the reader that had blocked for it.
+  std::shared_ptr<const Nanos> taken_over;
 
   std::array<Nanos, 8> sends{};  // the latest of its calls and its answer, newest first
 
@@ -55,10 +58,17 @@ struct Request {
   bool TimerSpans(Nanos instant) const { return timer_set < instant && instant < timer_fired; }
 };
 
+// What shows that nothing but one input could have set a send off. A chain has its weakest step's ground.
+enum class Ground : uint8_t {
+  kNone,
+  kJob,  // a thread stayed inside the request's job, which counts only while no other would finish that job
+  kFirm,
+};
+
 // Why a message was sent.
 struct Step {
   std::shared_ptr<Input> input;  // may be null
-  bool sole = false;             // nothing else could have set it off
+  Ground ground = Ground::kNone;
 };
 
 // A message that a process has read: a request, or a reply with all its pieces.
@@ -71,7 +81,7 @@ struct Input {
 
   // What the walk back from an answer found.
   bool linked = false;
-  bool released = false;
+  Ground ground = Ground::kNone;
   bool strayed = false;  // it led to another request's answer, so its call may be that one's
 };
 

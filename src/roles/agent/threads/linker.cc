@@ -14,8 +14,10 @@ constexpr std::array<uint32_t, 3> kOverheads = {0, 22, 29};
 
 // A call that begins this long after the answer is no longer the request's.
 constexpr Nanos kAfterwork = 1'000'000'000;
+// For this long after one thread has finished another's job, staying inside a job shows nothing.
+constexpr Nanos kDistrust = 10'000'000'000;
 constexpr uint32_t kMostPieces = 3;
-constexpr size_t kMostOpenCalls = 16;
+constexpr size_t kMostOpen = 32;  // requests or calls, on one connection
 constexpr uint64_t kEventsBetweenTrims = 4096;
 constexpr Nanos kNanosInMicro = 1000;
 
@@ -40,16 +42,17 @@ void NoteSend(Request& request, Nanos now) {
 void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
   request.answered = request.last_answered = now;
   request.answer = name;
+  request.closed = request.in_program_order || RequestOf(answer.input) == &request;
   NoteSend(request, now);
-  bool sole = answer.sole;
+  Ground ground = answer.ground;
   for (Input* reply = answer.input.get(); reply != nullptr; reply = reply->call.input.get()) {
     if (reply->request.get() != &request) {
       reply->strayed = true;
       continue;
     }
     reply->linked = true;
-    reply->released = sole;
-    sole &= reply->call.sole;
+    reply->ground = ground;
+    ground = std::min(ground, reply->call.ground);
   }
 }
 
@@ -59,30 +62,33 @@ Witness WitnessOf(const Input& reply, Nanos read) {
     const bool is_sure = request.last_answered < read && !request.muddled && !reply.strayed;
     return is_sure ? Witness::kIgnored : Witness::kUnknown;
   }
-  if (reply.released) return Witness::kReleased;
-  if (reply.blocked_reader && request.in_program_order)
-    return request.TimerSpans(reply.arrived) ? Witness::kLinked : Witness::kReleased;
-  return reply.linked ? Witness::kLinked : Witness::kUnknown;
+  const bool in_order = reply.blocked_reader && request.in_program_order;
+  const bool by_job = reply.ground == Ground::kJob || (in_order && !request.TimerSpans(reply.arrived));
+  if (reply.ground == Ground::kFirm || (by_job && *request.taken_over < read - kDistrust))
+    return Witness::kReleased;
+  return reply.linked || in_order ? Witness::kLinked : Witness::kUnknown;
 }
 
 }  // namespace
 
 bool Linker::ControlFrames::Match(const ThreadEvent& event) {
-  const auto has_length = [&](uint32_t bytes, uint32_t more) {
-    const uint32_t frames = bytes - more;
-    return bytes > more && frames <= 2 * (kPing + kWindowUpdate) &&
-           (frames % kWindowUpdate == 0 || (frames >= kPing && (frames - kPing) % kWindowUpdate == 0) ||
-            (frames >= 2 * kPing && (frames - 2 * kPing) % kWindowUpdate == 0));
+  const bool turns = event.kind != last_kind;
+  const auto follows_ping = [&](uint32_t more) {
+    return turns && (last_bytes == kPing + more || last_bytes == kWindowUpdate + kPing + more);
   };
-  if (overhead) return has_length(event.bytes, *overhead);
+  const auto is_control = [&](uint32_t more) {
+    const uint32_t frames = event.bytes - more;
+    return frames == kWindowUpdate || frames == kPing || frames == kWindowUpdate + kPing ||
+           (frames == kWindowUpdate + 2 * kPing && follows_ping(more));
+  };
+  const bool matches = overhead && is_control(*overhead);
   for (const uint32_t more : kOverheads) {
-    const bool pinged = last_bytes == kPing + more || last_bytes == kWindowUpdate + kPing + more;
-    if (varies && pinged && event.kind != last_kind && event.bytes == kPing + more) overhead = more;
+    if (!overhead && varies && follows_ping(more) && event.bytes == kPing + more) overhead = more;
   }
-  varies |= std::ranges::none_of(kOverheads, [&](uint32_t more) { return has_length(event.bytes, more); });
+  varies |= std::ranges::none_of(kOverheads, is_control);
   last_bytes = event.bytes;
   last_kind = event.kind;
-  return false;
+  return matches;
 }
 
 void Linker::Begin(uint16_t place, uint32_t owner) {
@@ -132,7 +138,7 @@ void Linker::Add(const ThreadEvent& event) {
     case kSocketSends:
     case kSocketReads: {
       Socket& socket = process.sockets[event.object];
-      if (event.how != kUdpSocket && socket.frames.Match(event)) return;
+      if (event.how != kUdpSocket && socket.frames.Match(event)) return process.activity.PassOver(event);
       const bool sends = event.kind == kSocketSends;
       if (sends) {
         serves ? SendAnswer(process, socket, event) : SendCall(process, socket, event);
@@ -148,21 +154,31 @@ void Linker::Add(const ThreadEvent& event) {
 }
 
 void Linker::ReadRequest(Process& process, Socket& socket, const ThreadEvent& read) {
-  if (read.bytes == 0) return process.activity.ReadOther(read);
-  const Nanos arrived = process.activity.Arrival(read, read.instant);
-  if (Request* request = RequestOf(socket.input); IsOpen(request)) {
-    socket.shared |= request->has_calls;
-    request->muddled = socket.shared;
+  Activity& activity = process.activity;
+  if (read.bytes == 0) return activity.ReadOther(read);
+  const Nanos arrived = activity.Arrival(read, read.instant);
+  // More of a request that has made calls is taken for another, unless its handler reads it.
+  if (const Request* last = RequestOf(socket.input);
+      IsOpen(last) && (!last->has_calls || arrived - socket.input->arrived < kSameMoment ||
+                       (last->reader_blocked && last->reader == Activity::ActorOf(read)))) {
     socket.input->arrived = arrived;
-    process.activity.Read(read, socket.input, false);
+    activity.Read(read, socket.input, false);
     return;
   }
-  const Request request{.carrier = read.how == kUnixServer ? Carrier::kUnix : Carrier::kNetwork,
-                        .reader = Activity::ActorOf(read),
-                        .muddled = socket.shared};
-  socket.input =
-      std::make_shared<Input>(Input{.request = std::make_shared<Request>(request), .arrived = arrived});
-  process.activity.ReadRequest(read, socket.input);
+  auto& open = socket.requests;
+  socket.shared |= !open.empty();
+  for (const auto& request : open) request->muddled = true;
+  if (open.size() == kMostOpen) {
+    open.front()->abandoned = true;
+    open.erase(open.begin());
+  }
+  open.push_back(std::make_shared<Request>(
+      Request{.carrier = read.how == kUnixServer ? Carrier::kUnix : Carrier::kNetwork,
+              .socket = read.object,
+              .reader = Activity::ActorOf(read),
+              .muddled = socket.shared}));
+  socket.input = std::make_shared<Input>(Input{.request = open.back(), .arrived = arrived});
+  activity.ReadRequest(read, socket.input);
 }
 
 void Linker::SendAnswer(Process& process, Socket& socket, const ThreadEvent& send) {
@@ -174,17 +190,34 @@ void Linker::SendAnswer(Process& process, Socket& socket, const ThreadEvent& sen
     if (!socket.sent_last) reply.name = std::max<uint32_t>(next_name_++, 1);
     name = reply.name;
   }
-  Request* request = RequestOf(socket.input);
-  if (IsOpen(request)) return WalkBack(process.activity.Answer(send, *request), *request, name, send.time);
-  process.activity.Send(send);
-  if (request != nullptr && !IsAlert(send.bytes)) request->last_answered = send.time;
+  const Step step = process.activity.Send(send);
+  Request* linked = RequestOf(step.input);
+  if (linked != nullptr && linked->socket != send.object) linked = nullptr;
+  auto& open = socket.requests;
+  const bool goes_on =
+      socket.shared && linked != nullptr && !linked->IsOpen() && send.time - linked->answered < kBriefRun;
+  if (open.empty() || goes_on) {
+    if (socket.input && !IsAlert(send.bytes) && !goes_on) socket.input->request->last_answered = send.time;
+    return;
+  }
+  // A send that is linked to none of the open requests may be the answer of any.
+  const bool is_known = IsOpen(linked);
+  for (const auto& request : std::exchange(open, {})) {
+    if (is_known && request.get() != linked) {
+      open.push_back(request);
+      continue;
+    }
+    process.activity.NoteAnswer(send, *request);
+    WalkBack(step, *request, name, send.time);
+  }
 }
 
 void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send) {
   Activity& activity = process.activity;
   Call call{.sender = Activity::ActorOf(send), .sent = send.time};
   if (Request* delivery = DeliveryOf(socket.input); IsOpen(delivery)) {
-    call.step = activity.Answer(send, *delivery);
+    call.step = activity.Send(send);
+    activity.NoteAnswer(send, *delivery);
     WalkBack(call.step, *delivery, send.name, send.time);
   } else if (const std::optional<Call> dial = std::exchange(socket.dial, std::nullopt)) {
     call.step = activity.SendFirst(send, dial->step, dial->sent);
@@ -214,7 +247,7 @@ void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send)
                              }),
               calls.end());
   socket.shared |= !calls.empty();
-  if (calls.size() < kMostOpenCalls) calls.push_back(std::move(call));
+  if (calls.size() < kMostOpen) calls.push_back(std::move(call));
 }
 
 void Linker::BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived) {
@@ -239,7 +272,7 @@ void Linker::BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived) 
     *socket.input = {.request = step.input->request, .call = step, .depth = step.input->depth + 1};
   }
   if (waited_since == 0) return;
-  constexpr uint32_t kRemembered = 32;
+  constexpr uint32_t kRemembered = 256;
   socket.replies = std::min(socket.replies + 1, kRemembered);
   socket.usual_wait += (arrived - waited_since - socket.usual_wait) / socket.replies;
 }
@@ -263,7 +296,8 @@ void Linker::ReadReply(Process& process, Socket& socket, const ThreadEvent& read
                        (stamp == 0 || read.bytes == 0 || arrived - socket.input->arrived < kSameMoment);
   const bool is_piece =
       follows && socket.input->depth != 0 && !socket.shared && IsOpen(RequestOf(socket.input));
-  if (read.bytes == 0 && !goes_on) return process.activity.ReadOther(read);
+  if (read.bytes == 0 && !(follows && IsOpen(RequestOf(socket.input))))
+    return process.activity.ReadOther(read);
   if (!goes_on && !is_piece) BeginReply(socket, read, arrived);
   if (stamp != 0 || !goes_on || arrived != read.time) socket.input->arrived = arrived;
 
@@ -291,7 +325,8 @@ void Linker::Close(Process& process, const ThreadEvent& event) {
   unix_replies_.erase(event.object);
   const auto socket = process.sockets.find(event.object);
   if (socket == process.sockets.end()) return;
-  if (Request* request = OwnRequest(socket->second.input); IsOpen(request)) request->abandoned = true;
+  for (const auto& request : socket->second.requests) request->abandoned = true;
+  if (Request* delivery = DeliveryOf(socket->second.input); IsOpen(delivery)) delivery->abandoned = true;
   process.sockets.erase(socket);
 }
 

@@ -5,6 +5,9 @@
 // its reply can be held. When the answer leaves, a walk back through those steps gives each reply its
 // witness.
 //
+// Where requests overlap on a connection, a send answers the one that it is linked to, and replies are taken
+// to come in order. If they don't, the walk meets another request, and gives no witness.
+//
 // A message on a client's socket that belongs to no request is taken for a delivery, whose answer is the next
 // send on that socket. A loop that calls two servers in turn is the consumer of the one for which it waits
 // longer.
@@ -64,14 +67,15 @@ class Linker {
   struct Socket {
     std::shared_ptr<Input> input;  // the latest request or reply
     bool sent_last = false;
-    absl::InlinedVector<Call, 1> calls;  // that await their replies
-    Call replied;                        // the call of `input`
-    std::optional<Call> dial;            // until the first send
-    uint32_t pieces = 0;                 // of `input`
-    uint32_t datagram = 0;               // the name of the next one
+    absl::InlinedVector<std::shared_ptr<Request>, 1> requests;  // that await their answers
+    absl::InlinedVector<Call, 1> calls;                         // that await their replies
+    Call replied;                                               // the call of `input`
+    std::optional<Call> dial;                                   // until the first send
+    uint32_t pieces = 0;                                        // of `input`
+    uint32_t datagram = 0;                                      // the name of the next one
     uint32_t replies = 0;
     Nanos usual_wait = 0;
-    bool shared = false;  // calls of different requests have overlapped
+    bool shared = false;  // requests, or the calls of different ones, have overlapped
     ControlFrames frames;
   };
 

@@ -14,7 +14,8 @@ enum {
 enum ThreadEventKind {
   kThreadSleeps,     // `stack`, and a SleepKind in `how`. A wait for a disk is no sleep
   kThreadSetsAlarm,  // for the sleep that it is about to begin: `stack` and `instant`
-  kThreadIsWoken,    // `waker`, if that is another thread of its process that meant to wake it
+  kThreadIsWoken,    // the same as for its sleep, and `waker` if a thread of its process meant to wake it
+  kThreadRuns,       // a clock tick found it in its own code
   kThreadEnds,
   kTimerIsSet,  // a timerfd or a signal's timer: `object` and `instant`
   // These have the socket's inode in `object`, a SocketKind in `how`, and `goroutine`.

@@ -112,6 +112,22 @@ static __always_inline void ReportDatagram(struct task_struct* task, const struc
   Report(&event);
 }
 
+// The length of a writev() or a sendmsg(), or 0 if it has many parts. This reads only the list of the parts.
+static __always_inline uint32_t GatheredBytes(const struct Call* call) {
+  enum { kMostParts = 3 };
+  struct Span {
+    uint64_t start, length;
+  } parts[kMostParts] = {0}, list = {call->arguments[1], call->arguments[2]};
+  // In a msghdr, the list comes after the peer's name.
+  if (call->number == __NR_sendmsg)
+    bpf_probe_read_user(&list, sizeof list, (const struct Span*)list.start + 1);
+  if (list.length > kMostParts) return 0;
+  for (uint64_t i = 0; i < kMostParts; ++i) {
+    if (i < list.length) bpf_probe_read_user(&parts[i], sizeof *parts, (const struct Span*)list.start + i);
+  }
+  return parts[0].length + parts[1].length + parts[2].length;
+}
+
 SEC("tp_btf/sys_enter") int on_call(const uint64_t* arguments) {
   const int number = arguments[1];
   if (!Reads(number) && !Writes(number) && number != __NR_connect && number != __NR_close &&
@@ -142,6 +158,8 @@ SEC("tp_btf/sys_enter") int on_call(const uint64_t* arguments) {
   if (number == __NR_write || number == __NR_sendto) {
     event.bytes = call.arguments[2];
     if (event.bytes == 0) return 0;
+  } else if (is_tcp && (number == __NR_writev || number == __NR_sendmsg)) {
+    event.bytes = GatheredBytes(&call);
   }
   event.kind = !socket                  ? kPipeIsWritten
                : number == __NR_close   ? kSocketCloses
@@ -203,7 +221,7 @@ SEC("tp_btf/sched_switch") int on_switch(const uint64_t* arguments) {
 
 // An interrupt that wakes a thread borrows whichever task is running. So that task is the waker only if its
 // system call is one that wakes.
-static __always_inline int ReportWaking(struct task_struct* woken) {
+static __always_inline int ReportWaking(struct task_struct* woken, bool is_new) {
   const int place = PlaceOf(woken);
   if (place == kNotFollowed) return 0;
   struct ThreadEvent event = {.thread = woken->pid, .place = place, .kind = kThreadIsWoken};
@@ -215,19 +233,21 @@ static __always_inline int ReportWaking(struct task_struct* woken) {
         (Writes(call.number) && !TargetOf(task, call.arguments[0], true).socket))
       event.waker = task->pid;
   }
-  Report(&event);
   const struct Call interrupted = CallOf(woken);
+  event.how = KindOfSleep(&interrupted);
+  event.stack = is_new ? 0 : interrupted.stack;
+  Report(&event);
   if (Reads(interrupted.number)) ReportDatagram(woken, &interrupted, place);
   return 0;
 }
 
 SEC("tp_btf/sched_waking") int on_waking(const uint64_t* arguments) {
   struct task_struct* woken = (struct task_struct*)arguments[0];
-  return woken->__state & kUninterruptible ? 0 : ReportWaking(woken);
+  return woken->__state & kUninterruptible ? 0 : ReportWaking(woken, false);
 }
 
 SEC("tp_btf/sched_wakeup_new") int on_new_thread(const uint64_t* arguments) {
-  return ReportWaking((struct task_struct*)arguments[0]);
+  return ReportWaking((struct task_struct*)arguments[0], true);
 }
 
 SEC("tp_btf/hrtimer_start") int on_timer(const uint64_t* arguments) {
@@ -241,6 +261,10 @@ SEC("tp_btf/hrtimer_start") int on_timer(const uint64_t* arguments) {
   event.instant = timer->_softexpires - timer->base->offset;
   const struct task_struct* sleeper = BPF_CORE_READ((const struct hrtimer_sleeper*)timer, task);
   if ((uint64_t)sleeper == bpf_get_current_task()) return Report(&event);
+
+  // The clock's tick sets itself again. It shows the threads that spin, and so never sleep or wake.
+  event.kind = kThreadRuns;
+  if (call.number < 0) return Report(&event);
 
   // A timerfd that repeats is set again by each read.
   event.kind = kTimerIsSet;

@@ -1,0 +1,432 @@
+#include "roles/agent/threads/linker.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace ripplemap::threads {
+namespace {
+
+using enum Witness;
+
+constexpr uint64_t kPool = 0x9000;  // stack pointers
+constexpr uint64_t kDeep = 0x8000;
+constexpr uint64_t kClient = 1;  // sockets. The reply on each has the socket's number for a name
+constexpr uint64_t kOtherClient = 2;
+constexpr uint64_t kB = 11;
+constexpr uint64_t kC = 12;
+constexpr uint32_t kMain = 100;  // threads
+constexpr uint32_t kHelper = 101;
+constexpr uint32_t kWorker = 102;
+
+// Writes the events of process 0. Each takes 10 microseconds.
+class LinkerTest : public testing::Test {
+ protected:
+  LinkerTest() { linker_.Begin(0, 7); }
+
+  void Pass(double ms) { now_ += static_cast<Nanos>(ms * 1e6); }
+  void Add(uint32_t thread, ThreadEventKind kind, ThreadEvent event = {}) {
+    event.time = now_ += 10'000;
+    event.thread = thread;
+    event.kind = kind;
+    event.gaps = gaps_;
+    event.place = place_;
+    linker_.Add(event);
+  }
+  void Sleep(uint32_t thread, SleepKind how, uint64_t stack, double timeout_ms = 0) {
+    if (timeout_ms != 0)
+      Add(thread, kThreadSetsAlarm, {.instant = now_ + static_cast<Nanos>(timeout_ms * 1e6), .stack = stack});
+    Add(thread, kThreadSleeps, {.stack = stack, .how = static_cast<uint8_t>(how)});
+  }
+  void Idle(uint32_t thread) { Sleep(thread, kSleepsOnFutex, kPool); }
+  void Loop(double timeout_ms = 0) { Sleep(kMain, kSleepsInEpoll, kPool, timeout_ms); }
+  void Wake(uint32_t thread, uint32_t waker = 0) { Add(thread, kThreadIsWoken, {.waker = waker}); }
+  void Use(uint32_t thread, ThreadEventKind kind, uint64_t socket, uint32_t bytes = 100) {
+    Add(thread, kind,
+        {.instant = now_,
+         .object = socket,
+         .goroutine = goroutine_,
+         .name = static_cast<uint32_t>(socket),
+         .bytes = bytes,
+         .how = static_cast<uint8_t>(socket < kB ? kTcpServer : kTcpClient)});
+  }
+  void Send(uint32_t thread, uint64_t socket) { Use(thread, kSocketSends, socket); }
+  void Read(uint32_t thread, uint64_t socket) { Use(thread, kSocketReads, socket); }
+  // After 3 ms a message wakes the thread.
+  void Receive(uint32_t thread, uint64_t socket) {
+    Pass(3);
+    Wake(thread);
+    Read(thread, socket);
+  }
+  void Block(uint32_t thread, uint64_t socket) {
+    Send(thread, socket);
+    Sleep(thread, kSleepsOnOneFile, kDeep);
+    Receive(thread, socket);
+  }
+  void BeginInPool() {
+    for (const uint32_t thread : {kMain, kHelper, kWorker}) Idle(thread);
+    Receive(kMain, kClient);
+  }
+  void BeginInLoop() {
+    Loop();
+    Receive(kMain, kClient);
+  }
+  // With a thread that never sleeps, the process is never alone.
+  void KeepBusy() { Add(999, kThreadRuns); }
+
+  std::map<uint32_t, CallTrace>& Rows() {
+    for (const TimedTrace& trace : linker_.Take(INT64_MAX)) rows_[trace.row.reply] = trace.row;
+    return rows_;
+  }
+  Witness WitnessOf(uint64_t socket) { return Rows().at(socket).witness; }
+
+  Linker linker_{500};
+  Nanos now_ = 1'000'000'000;
+  uint32_t gaps_ = 0;
+  uint16_t place_ = 0;
+  uint64_t goroutine_ = 0;
+  std::map<uint32_t, CallTrace> rows_;
+};
+
+TEST_F(LinkerTest, AHandlerThatBlocksIsReleasedByEachOfItsCalls) {
+  KeepBusy();
+  BeginInPool();
+  Block(kMain, kC);
+  Block(kMain, kB);
+  Pass(20);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kC), kReleased);
+  EXPECT_EQ(Rows().at(kB), (CallTrace{.owner = 7,
+                                      .reply = kB,
+                                      .answer = kClient,
+                                      .called = -3020,
+                                      .idle_since = -3020,
+                                      .resumed = 0,
+                                      .answered = 20020,
+                                      .witness = kReleased,
+                                      .closed = true}));
+}
+
+TEST_F(LinkerTest, ATimerThatTheRequestSetIsARival) {
+  BeginInPool();
+  Wake(kHelper, kMain);
+  Sleep(kHelper, kSleepsOnFutex, kPool, 8);
+  Block(kMain, kB);
+  Pass(6);
+  Wake(kHelper);
+  Idle(kHelper);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kLinked);
+}
+
+TEST_F(LinkerTest, ProgramOrderCountsForNothingWhereThreadsFinishEachOthersJobs) {
+  KeepBusy();
+  BeginInPool();
+  Block(kMain, kB);
+  Send(kMain, kClient);
+  Idle(kMain);
+  Receive(kMain, kOtherClient);
+  Block(kMain, kC);
+  Wake(kHelper);
+  Send(kHelper, kOtherClient);
+  EXPECT_EQ(WitnessOf(kB), kLinked);
+}
+
+class HandoverTest : public LinkerTest {
+ protected:
+  // The helper calls B for the handler, which then works for 20 ms.
+  void PlayUntilTheWork(uint64_t handlers_place) {
+    KeepBusy();
+    BeginInPool();
+    Wake(kHelper, kMain);
+    Sleep(kMain, kSleepsOnFutex, handlers_place);
+    Block(kHelper, kB);
+    Wake(kMain, kHelper);
+    Idle(kHelper);
+    Pass(20);
+  }
+};
+
+TEST_F(HandoverTest, AHandlerThatParksInsideItsJobIsReleased) {
+  PlayUntilTheWork(kDeep);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kReleased);
+}
+
+TEST_F(HandoverTest, AThreadThatWentBackToItsPoolMayHaveTakenAnotherJob) {
+  PlayUntilTheWork(kPool);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kLinked);
+}
+
+TEST_F(HandoverTest, AHandlerThatParksAgainWasWaitingForSomethingElse) {
+  PlayUntilTheWork(kDeep);
+  Sleep(kMain, kSleepsOnFutex, kDeep);
+  Wake(kMain, 999);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kLinked);
+}
+
+TEST_F(LinkerTest, AnotherReplyOfTheRequestDuringTheWorkIsARival) {
+  BeginInPool();
+  Wake(kHelper, kMain);
+  Wake(kWorker, kMain);
+  Sleep(kMain, kSleepsOnFutex, kDeep);
+  Send(kWorker, kC);
+  Sleep(kWorker, kSleepsOnOneFile, kDeep);
+  Block(kHelper, kB);
+  Wake(kMain, kHelper);
+  Idle(kHelper);
+  Receive(kWorker, kC);
+  Idle(kWorker);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kLinked);
+  EXPECT_EQ(WitnessOf(kC), kUnknown);
+}
+
+TEST_F(LinkerTest, ALockThatTheReplysWorkHeldReleasesNothing) {
+  BeginInPool();
+  Wake(kHelper, kMain);
+  Block(kHelper, kB);
+  Pass(5);
+  Sleep(kMain, kSleepsOnFutex, kDeep);
+  Pass(5);
+  Wake(kMain, kHelper);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kLinked);
+}
+
+class LoopTest : public LinkerTest {
+ protected:
+  void PlayUntilTheWork(double timeout_ms = 0) {
+    BeginInLoop();
+    Send(kMain, kB);
+    Loop(timeout_ms);
+    Receive(kMain, kB);
+  }
+  Witness AnswerAfter(double ms) {
+    Pass(ms);
+    Send(kMain, kClient);
+    return WitnessOf(kB);
+  }
+};
+
+TEST_F(LoopTest, IsReleasedAfterLongWorkIfItWasAlone) {
+  PlayUntilTheWork(100);
+  EXPECT_EQ(AnswerAfter(20), kReleased);
+}
+
+TEST_F(LoopTest, IsNotIfATimerWasNear) {
+  PlayUntilTheWork(27);
+  EXPECT_EQ(AnswerAfter(20), kLinked);
+}
+
+TEST_F(LoopTest, IsNotIfATimerFdWasDue) {
+  Add(kMain, kTimerIsSet, {.instant = now_ + 12'000'000, .object = 77});
+  PlayUntilTheWork();
+  EXPECT_EQ(AnswerAfter(20), kLinked);
+}
+
+TEST_F(LoopTest, IsNotIfAPipeBroughtSomething) {
+  PlayUntilTheWork();
+  Add(kMain, kPipeIsRead, {.object = 77});
+  EXPECT_EQ(AnswerAfter(0), kLinked);
+}
+
+TEST_F(LoopTest, BesideABusyThreadIsReleasedAtOnce) {
+  KeepBusy();
+  PlayUntilTheWork();
+  EXPECT_EQ(AnswerAfter(1), kReleased);
+}
+
+TEST_F(LoopTest, BesideABusyThreadIsNotReleasedAfterLongWork) {
+  KeepBusy();
+  PlayUntilTheWork();
+  EXPECT_EQ(AnswerAfter(2), kLinked);
+}
+
+TEST_F(LoopTest, GoesOnThroughATimerFdThatTheReplySet) {
+  PlayUntilTheWork();
+  Add(kMain, kTimerIsSet, {.instant = now_ + 12'000'000, .object = 77});
+  Loop();
+  Pass(12);
+  Wake(kMain);
+  Add(kMain, kPipeIsRead, {.object = 77});
+  EXPECT_EQ(AnswerAfter(0), kReleased);
+}
+
+TEST_F(LoopTest, AWeakLaterStepWeakensTheEarlierCall) {
+  PlayUntilTheWork();
+  Send(kMain, kC);
+  Pass(3);
+  Read(kMain, kC);
+  EXPECT_EQ(AnswerAfter(0), kLinked);
+}
+
+TEST_F(LoopTest, LostEventsLeaveNoWitness) {
+  PlayUntilTheWork();
+  ++gaps_;
+  EXPECT_EQ(AnswerAfter(0), kUnknown);
+  EXPECT_EQ(Rows().at(kB).answered, CallTrace::kNever);
+  EXPECT_EQ(linker_.gaps(), 1);
+}
+
+TEST_F(LinkerTest, TheSlowerOfTwoParallelCallsReleases) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Send(kMain, kC);
+  Loop();
+  Receive(kMain, kC);
+  Loop();
+  Receive(kMain, kB);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kReleased);
+  EXPECT_EQ(WitnessOf(kC), kUnknown);
+}
+
+TEST_F(LinkerTest, AReplyIsIgnoredOnlyIfTheWholeAnswerCameFirst) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Send(kMain, kC);
+  Send(kMain, kClient);
+  Loop();
+  Receive(kMain, kB);
+  Send(kMain, kClient);
+  Loop();
+  Receive(kMain, kC);
+  Use(kMain, kSocketSends, kClient, 24);  // a TLS alert
+  EXPECT_EQ(WitnessOf(kB), kUnknown);
+  EXPECT_EQ(WitnessOf(kC), kIgnored);
+}
+
+TEST_F(LinkerTest, ACallAfterAHandshakeBelongsToWhatDialled) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Use(kMain, kSocketConnects, kC);
+  Loop();
+  Receive(kMain, kB);
+  Send(kMain, kC);
+  Loop();
+  Receive(kMain, kC);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kUnknown);
+  EXPECT_EQ(WitnessOf(kC), kReleased);
+}
+
+TEST_F(LinkerTest, OverlappingRequestsGetTheirOwnAnswers) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Loop();
+  Receive(kMain, kClient);
+  Send(kMain, kC);
+  for (const uint64_t callee : {kC, kB}) {
+    Loop();
+    Receive(kMain, callee);
+    Send(kMain, kClient);
+  }
+  EXPECT_EQ(WitnessOf(kB), kReleased);
+  EXPECT_EQ(WitnessOf(kC), kReleased);
+}
+
+TEST_F(LinkerTest, PingsAreNoAnswers) {
+  for (int request = 0; request < 2; ++request) {
+    BeginInLoop();
+    Use(kMain, kSocketSends, kClient, 30);
+    Use(kMain, kSocketReads, kClient, 17);
+    Send(kMain, kB + request);
+    Loop();
+    Receive(kMain, kB + request);
+    Send(kMain, kClient);
+  }
+  EXPECT_EQ(WitnessOf(kC), kReleased);
+  EXPECT_FALSE(linker_.gaps());
+}
+
+TEST_F(LinkerTest, AGoroutineKeepsItsRequestOnAnyThread) {
+  KeepBusy();
+  goroutine_ = 0xc000;
+  BeginInLoop();
+  Send(kMain, kB);
+  Use(kMain, kSocketIsEmpty, kB);
+  Pass(3);
+  Read(kHelper, kB);
+  Pass(20);
+  Send(kWorker, kClient);
+  EXPECT_EQ(WitnessOf(kB), kReleased);
+}
+
+TEST_F(LinkerTest, BothEndsOfAUnixSocketUseOneName) {
+  constexpr uint32_t kOwnEnd = 30;
+  linker_.Begin(1, 8);
+  BeginInLoop();
+  Add(kMain, kSocketSends, {.object = kOwnEnd, .how = kUnixClient});
+  Loop();
+  place_ = 1;
+  Add(kWorker, kSocketReads, {.object = 31, .client = kOwnEnd, .bytes = 9, .how = kUnixServer});
+  Block(kWorker, kB);
+  Add(kWorker, kSocketSends, {.object = 31, .client = kOwnEnd, .how = kUnixServer});
+  place_ = 0;
+  Wake(kMain);
+  Add(kMain, kSocketReads, {.object = kOwnEnd, .bytes = 9, .how = kUnixClient});
+  Send(kMain, kClient);
+  EXPECT_EQ(Rows().at(kB).request, Carrier::kUnix);
+  const CallTrace& call = Rows().at(Rows().at(kB).answer);
+  EXPECT_EQ(call.call, Carrier::kUnix);
+  EXPECT_EQ(call.unix_server, 8);
+  EXPECT_EQ(call.witness, kReleased);
+}
+
+TEST_F(LinkerTest, ALoopConsumesFromTheServerThatItWaitsForLonger) {
+  constexpr uint64_t kQueue = 20;
+  for (int message = 0; message < 6; ++message) {
+    rows_.clear();
+    linker_.Take(INT64_MAX);
+    Block(kMain, kB);
+    Send(kMain, kQueue);
+    Sleep(kMain, kSleepsOnOneFile, kPool);
+    Pass(50);
+    Receive(kMain, kQueue);
+  }
+  ASSERT_EQ(Rows().size(), 1);
+  EXPECT_EQ(Rows().at(kB).request, Carrier::kDelivery);
+  EXPECT_EQ(Rows().at(kB).answer, kQueue);
+  EXPECT_EQ(WitnessOf(kB), kReleased);
+}
+
+TEST_F(LinkerTest, TooManyObjectsMakeAProcessStartAfresh) {
+  for (uint32_t thread = 1; thread < 2 * Linker::kMostObjects; ++thread) Idle(thread);
+  EXPECT_EQ(linker_.gaps(), 1);
+}
+
+// The sanitizers run this too.
+TEST_F(LinkerTest, RowsAreInOrderWhateverTheEvents) {
+  std::mt19937 random(1);
+  const auto below = [&](uint32_t limit) { return static_cast<uint32_t>(random() % limit); };
+  for (int i = 0; i < 300'000; ++i) {
+    Pass(below(8) == 0 ? below(9) : 0);
+    gaps_ += below(2000) == 0 ? 1 : 0;
+    const auto kind = static_cast<ThreadEventKind>(below(kOtherInput + 1));
+    const uint32_t object = below(10);
+    const bool of_socket = kind >= kSocketConnects && kind <= kSocketCloses;
+    Add(1 + below(4), kind,
+        {.instant = of_socket ? now_ - below(1'000'000) : now_ + below(20'000'000),
+         .object = object,
+         .stack = gaps_ % 2 == 0 && of_socket ? 0 : below(4) * kDeep,
+         .name = below(5),
+         .bytes = below(50),
+         .how = static_cast<uint8_t>(of_socket ? object % (kUdpSocket + 1) : below(kSleepsOtherwise + 1))});
+  }
+  const std::vector<TimedTrace> traces = linker_.Take(INT64_MAX);
+  EXPECT_GT(traces.size(), 100);
+  for (const auto& [base, row] : traces) {
+    ASSERT_LE(row.called, row.idle_since);
+    ASSERT_LE(row.idle_since, 0);
+    ASSERT_GE(row.resumed, 0);
+    ASSERT_TRUE(row.witness < kLinked ||
+                (row.closed && row.answered >= 0 && row.answered != CallTrace::kNever));
+  }
+}
+
+}  // namespace
+}  // namespace ripplemap::threads

@@ -1,0 +1,1 @@
+ripple_program(follow_threads DEPS agent_threads agent_owners)

@@ -1,0 +1,93 @@
+// The lab's view of the kernel.
+//
+//   follow_threads record EVENTS  follows the other processes of its network namespace that are in another
+//                                 cgroup, prints "ready", and writes their events until its input ends
+//   follow_threads link EVENTS    prints their rows
+//   follow_threads cost           times system calls with and without the hooks. Run it on one idle CPU
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <fstream>
+#include <iostream>
+
+#include "roles/agent/kernel/programs.h"
+#include "roles/agent/owners/inspector.h"
+#include "roles/agent/threads/linker.h"
+#include "roles/agent/threads/thread_hooks.h"
+#include "tests/threads/cost.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr int kPollMilliseconds = 10;
+
+struct Processes {
+  FollowedProcess self;
+  std::vector<FollowedProcess> in_other_cgroups;
+};
+
+Processes ListProcesses() {
+  const Programs programs({});
+  Inspector inspector(programs.object());
+  std::vector<ProcessId> all;
+  do {
+    for (const ListedProcess& process : inspector.NextProcesses()) all.push_back(process.id);
+  } while (!inspector.HasListedAll());
+  inspector.Inspect(all.at(0), 0);
+  const ProcessId self =
+      *std::ranges::find_if(all, [&](const ProcessId& id) { return inspector.IsSelf(id); });
+  Processes processes{{1, self.task, self.started_ns}};
+  for (const ProcessId& id : all) {
+    if (id.cgroup != self.cgroup) processes.in_other_cgroups.push_back({1, id.task, id.started_ns});
+  }
+  return processes;
+}
+
+void Record(const std::string& path) {
+  std::ofstream file(path, std::ios::binary);
+  threads::ThreadHooks hooks(
+      {.begin = [](uint16_t, uint32_t) {},
+       .end = [](uint16_t) {},
+       .add =
+           [&](const ThreadEvent& event) { file.write(reinterpret_cast<const char*>(&event), sizeof event); },
+       .note_gaps = [](uint16_t, uint32_t) {}});
+  hooks.Follow(ListProcesses().in_other_cgroups, UINT32_MAX);
+  bool ready = false;
+  for (pollfd input{STDIN_FILENO, POLLIN}; poll(&input, 1, kPollMilliseconds) == 0;) {
+    hooks.Poll();
+    if (hooks.attached() && !std::exchange(ready, true)) std::cout << "ready\n" << std::flush;
+  }
+  hooks.Poll();
+}
+
+void Link(const std::string& path) {
+  threads::Linker linker(1);
+  for (uint16_t place = 0; place < kFollowedPlaces; ++place) linker.Begin(place, place + 1);
+  std::ifstream file(path, std::ios::binary);
+  if (!file) throw Error("can't read {}", path);
+  for (ThreadEvent event{}; file.read(reinterpret_cast<char*>(&event), sizeof event);) linker.Add(event);
+  for (const auto& [base, row] : linker.Take(INT64_MAX)) {
+    fmt::print("{} {} {} {} {} {} {} {} {}\n", base, row.reply, row.answer, static_cast<int>(row.call),
+               static_cast<int>(row.request), static_cast<int>(row.witness), static_cast<int>(row.closed),
+               row.resumed, row.answered);
+  }
+}
+
+}  // namespace
+}  // namespace ripplemap
+
+int main(int count, char** words) try {
+  const std::string command = count > 1 ? words[1] : "";
+  if (command == "record" && count == 3) {
+    ripplemap::Record(words[2]);
+  } else if (command == "link" && count == 3) {
+    ripplemap::Link(words[2]);
+  } else if (command == "cost" && count == 2) {
+    ripplemap::PrintCostOfFollowing(ripplemap::ListProcesses().self);
+  } else {
+    throw ripplemap::Error("usage: follow_threads record EVENTS | link EVENTS | cost");
+  }
+} catch (const std::exception& error) {
+  std::cerr << error.what() << "\n";
+  return 1;
+}
