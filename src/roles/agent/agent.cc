@@ -12,6 +12,7 @@
 #include "plumbing/base/log.h"
 #include "plumbing/base/packed_addresses.h"
 #include "plumbing/config/config.h"
+#include "roles/agent/following.h"
 #include "roles/agent/health.h"
 #include "roles/agent/kernel/capture_check.h"
 #include "roles/agent/kernel/datapath.h"
@@ -147,6 +148,7 @@ class Agent {
 
   void Tick() {
     FollowClocks();
+    following_.Tick(clocks_, clocks_.monotonic < plan_fresh_until_);
     Record();
     if (HoldsMessages() && IsDue(next_probe_, HoldGovernor::kPeriod)) TimeTheLine();
     if (datapath_.overruns().Poll(clocks_.monotonic)) {
@@ -253,6 +255,7 @@ class Agent {
       datapath_.udp_roles().Save();
       Try("tenants", [&] { owners_.SaveTenants(); });
       if (missed) recorder_.AddLoss(0, clocks_);
+      recorder_.AddTraces(following_.Take(recorder_.oldest_span(), clocks_), clocks_);
       recorder_.SealNext();
     }
   }
@@ -325,6 +328,7 @@ class Agent {
     programs_.control().is_exempt =
         std::ranges::any_of(UnpackAddresses(plan.spared_clients()), &Address::IsLoopback) ? 1 : 0;
     recorder_.SetPlan(plan);
+    following_.SetPlan(plan);
     owners_.SetLeases(plan);
     LoadPlanForKernel();
   }
@@ -344,6 +348,7 @@ class Agent {
   void RenewLease() {
     const Spool::News news = spool_.TakeNews();
     if (news.acknowledged_send) datapath_.overruns().Acknowledge(*news.acknowledged_send);
+    plan_fresh_until_ = news.plan_fresh_until;
     if (news.plan) Try("plan", [&] { FollowPlan(*news.plan); });
     const bool tenants_changed = owners_.TakeChange();
     if ((translations_.TakeChange() || tenants_changed) && !faults_.contains("plan"))
@@ -372,6 +377,7 @@ class Agent {
     health.set_boot(recorder_.boot());
     health.set_marking(HoldsMessages() && why_not_marking_.empty());
     health.set_why_not_marking(why_not_marking_);
+    health.set_why_not_following(following_.why_not());
     health.set_refused(governor_.verdict().state == HoldGovernor::State::kTooLate);
     health.set_hold_us(LongestHold());
     health.set_overruns(datapath_.overruns().total());
@@ -388,7 +394,7 @@ class Agent {
     owners_.Report(health);
     for (const std::string& refusal : found_.refusals) health.add_strangers(refusal);
     instance_counts_.Report(health);
-    ExportMetrics(health, programs_.counters(), node_.metrics);
+    ExportMetrics(health, programs_.counters(), following_.counts(), node_.metrics);
     spool_.SetHealth(std::move(health));
   }
 
@@ -403,6 +409,7 @@ class Agent {
   CaptureCheck capture_;
   Translations translations_;
   Owners owners_;
+  Following following_{sensor_, owners_};
   std::optional<Descriptor> unix_watch_;
   Recorder recorder_;
   RestFile rest_file_{std::filesystem::path(node_.config.data_dir()) / "rest"};
@@ -414,6 +421,7 @@ class Agent {
   SpanId census_span_ = 0;
   Micros next_probe_ = 0;
   Micros next_health_ = 0;
+  Micros plan_fresh_until_ = 0;
   uint64_t dropped_ = 0;  // as last reported
   Micros dropped_at_ = 0;
   Patrol::Findings found_;  // by its last round

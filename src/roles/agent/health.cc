@@ -53,7 +53,8 @@ void InstanceCounts::Report(pb::AgentHealth& health) {
   health.MergeFrom(totals_);
 }
 
-void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& counters, Metrics& metrics) {
+void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& counters,
+                   const Follower::Counts& threads, Metrics& metrics) {
   const auto count = [&](const char* name, const char* help, uint64_t total,
                          const prometheus::Labels& labels = {}) {
     prometheus::Counter& counter = metrics.Counter(fmt::format("agent_{}_total", name), help, labels);
@@ -68,6 +69,8 @@ void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& count
   count("records", "Records put into batches", health.records());
   count("dropped_records", "Records and kernel events lost", health.dropped_records());
   count("incomplete_spans", "Spans sealed as incomplete", health.incomplete_spans());
+  count("thread_events", "Kernel events of the processes whose threads were followed", threads.events);
+  count("thread_gaps", "Times that a followed process's events broke off", threads.gaps);
   constexpr std::array<const char*, kTrialOutcomeCount> kOutcomes = {"late_timers", "no_lease", "no_budget",
                                                                      "no_lane",     "sham",     "marked"};
   for (size_t outcome = 0; outcome < kOutcomes.size(); ++outcome) {
@@ -84,6 +87,7 @@ void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& count
   gauge("longest_hold_seconds", "The longest hold so far", health.longest_hold_us() / double{kSecond});
   gauge("spooled_bytes", "Batches awaiting acknowledgement", static_cast<double>(health.spooled_bytes()));
   metrics.SetProblem("marking", health.why_not_marking());
+  metrics.SetProblem("following", health.why_not_following());
 }
 
 }  // namespace ripplemap

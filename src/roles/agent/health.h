@@ -7,6 +7,7 @@
 #include "plumbing/metrics/metrics.h"
 #include "proto/collector.pb.h"
 #include "roles/agent/kernel/programs.h"
+#include "roles/agent/threads/follower.h"
 
 namespace ripplemap {
 
@@ -28,6 +29,7 @@ class InstanceCounts {
   pb::AgentHealth totals_;
 };
 
-void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& counters, Metrics& metrics);
+void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& counters,
+                   const Follower::Counts& threads, Metrics& metrics);
 
 }  // namespace ripplemap

@@ -251,6 +251,22 @@ void Recorder::AddCensus(OpenConnections open, const ClockReading& clocks) {
   last_census_span_ = now;
 }
 
+void Recorder::AddTraces(const FollowedSpan& followed, const ClockReading& clocks) {
+  if (followed.until.empty()) return;
+  const Micros origin = OriginOf(next_seal_.span, clocks);
+  OpenSpan& open = SpanFor(next_seal_.span);
+  open.followed = followed.until;
+  for (auto [base, row] : followed.traces) {
+    const Micros replied = clocks.RecordTime(base * kNanosPerMicro) - origin;
+    const auto until = followed.until.find(row.owner);
+    if (until == followed.until.end() || replied < 0 || replied >= until->second) continue;
+    for (Offset* time : {&row.called, &row.idle_since, &row.replied, &row.resumed, &row.answered}) {
+      if (*time != CallTrace::kNever) *time = std::clamp<Micros>(replied + *time, -kFarthest, kFarthest);
+    }
+    open.traces.push_back(row);
+  }
+}
+
 void Recorder::AddLoss(uint64_t events, const ClockReading& clocks) {
   const SpanId now = SpanOf(clocks.Wall());
   for (SpanId span = next_seal_.span; span <= now; ++span) SpanFor(span).seal.gap = true;
@@ -338,6 +354,13 @@ Shipper::Timing Recorder::WriteOwned(SpanId span) {
   for (const ChannelRecord& channel : channels) {
     if (channel.inbound) open.called.insert(channel.server);
   }
+  std::map<uint32_t, Offset> followed;
+  for (const auto& [id, until] : open.followed) followed[number_of(options_.caller, id)] = until;
+  followed.erase(0);
+  for (CallTrace& trace : open.traces) {
+    trace.owner = number_of(options_.caller, trace.owner);
+    if (trace.unix_server != 0) trace.unix_server = number_of(options_.caller, trace.unix_server);
+  }
   if (options_.sensor == Sensor::kOwners && options_.other_owners)
     std::ranges::move(options_.other_owners(), std::back_inserter(owners));
   if (!owners.empty()) AddGuests(open.called, options_.is_hosts, owners);
@@ -349,6 +372,8 @@ Shipper::Timing Recorder::WriteOwned(SpanId span) {
     const size_t messages = channel.requests.size() + channel.replies.size();
     Write(span, std::move(channel), std::max<size_t>(messages, 1));
   }
+  for (const auto& [owner, until] : followed) Write(span, FollowedRecord{owner, until}, 0);
+  for (const CallTrace& trace : open.traces) Write(span, trace, 0);
   for (const auto& [key, count] : census) {
     CensusRecord record = key;
     record.count = count;
@@ -367,7 +392,7 @@ void Recorder::NoteIgnoredInterfaces(SpanId span) {
 template <typename Record>
 void Recorder::Write(SpanId span, Record record, uint64_t count) {
   if (span < next_seal_.span) return;  // it was written as still open, or is older than this boot
-  if (spool_full_) return Drop(span, count);
+  if (spool_full_) return Drop(span, std::max<uint64_t>(count, 1));
   SpanFor(span).writer.Add(std::move(record));
   totals_.records += count;
 }

@@ -16,6 +16,7 @@
 #include "proto/plan.pb.h"
 #include "roles/agent/channel_log.h"
 #include "roles/agent/doubted_flows.h"
+#include "roles/agent/followed_span.h"
 #include "roles/agent/kernel/bpf/shared.h"
 #include "roles/agent/kernel/open_connections.h"
 
@@ -57,6 +58,8 @@ class Recorder {
   // Takes the connections that are open now. A span's census is those that were open at both its ends, so
   // call it as each span begins.
   void AddCensus(OpenConnections open, const ClockReading& clocks);
+  // Takes the rows of the oldest span, just before its seal.
+  void AddTraces(const FollowedSpan& followed, const ClockReading& clocks);
   // Something went unseen at an unknown time since the last seal: `events` of them, or 0 if uncounted.
   void AddLoss(uint64_t events, const ClockReading& clocks);
   // While the spool is full, records are dropped and counted.
@@ -98,6 +101,8 @@ class Recorder {
     std::multimap<uint32_t, Failure> failures;
     // Marks wait here until it is known how long they lasted.
     std::vector<MarkedReply> marked_replies;
+    std::map<uint32_t, Offset> followed;  // these two have the kernel's owner IDs
+    std::vector<CallTrace> traces;
   };
   struct Closing {
     PieceWriter writer;

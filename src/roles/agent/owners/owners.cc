@@ -7,6 +7,7 @@
 
 #include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
+#include "formats/records/route_keys.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/port.h"
 #include "roles/agent/kernel/links.h"
@@ -522,6 +523,21 @@ bool Owners::Takes(const OwnerRecord& owner, const ListenerRecord& socket) const
 bool Owners::IsHosts(const Address& address) const {
   return address.IsLoopback() || local_addresses_.Find(ToWire(address)) ||
          DirectWayTo(address) == kLoopbackIndex;
+}
+
+std::vector<Owners::Process> Owners::Processes() const {
+  // A sweep knows less of a process than its own packets tell.
+  const auto rank = [](const Entry* entry) { return std::pair(entry->sender.notice == kBySweep, entry->id); };
+  std::map<std::pair<uint64_t, uint64_t>, const Entry*> best;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.owner == nullptr || ProcessTree::HasEnded(entry.process) || IsAgent(id)) continue;
+    const Entry*& chosen = best[{entry.sender.process.task, entry.sender.process.started_ns}];
+    if (chosen == nullptr || rank(&entry) < rank(chosen)) chosen = &entry;
+  }
+  std::vector<Process> processes;
+  for (const auto& [task, entry] : best)
+    processes.push_back({entry->id, KeyOfOwner(entry->owner), entry->sender.process});
+  return processes;
 }
 
 const OwnerRecord* Owners::Caller(uint32_t id) {

@@ -67,6 +67,14 @@ class Owners {
   // What else an exemption may know each owner by. The keys have only names.
   std::map<OwnerRecord, Traces> TracesByOwner() const;
 
+  struct Process {
+    uint32_t id = 0;   // its oldest, so that it lasts
+    uint32_t key = 0;  // of its owner, as in RouteKeys
+    ProcessId process{};
+  };
+  // Each running process whose owner is known, once. The agent's own is left out.
+  std::vector<Process> Processes() const;
+
   // Null if the owner is unknown.
   const OwnerRecord* Caller(uint32_t id);
   // Who takes the requests for a socket. If several owners do, the record has all their listeners.

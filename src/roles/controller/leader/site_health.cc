@@ -60,6 +60,9 @@ std::vector<std::string> ProblemsOf(const pb::AgentHealth& health) {
   if (!health.refused() && !health.why_not_marking().empty()) {
     problems.push_back("not marking: " + health.why_not_marking());
   }
+  if (!health.why_not_following().empty())
+    problems.push_back("can't follow threads, so no dependency is proved there: " +
+                       health.why_not_following());
   if (health.dropped_records() > 0 && health.since_drop_us() < kDropShownFor)
     problems.emplace_back("dropped records; those spans are not tested");
   problems.insert(problems.end(), health.strangers().begin(), health.strangers().end());
