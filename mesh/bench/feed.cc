@@ -74,6 +74,8 @@ std::vector<SpanFeed::Part> CutIntoBatches(HostId host, Batch whole) {
   writer.SetOwners(std::move(whole.owners));
   for (const ReplyRecord& reply : whole.replies) writer.Add(reply);
   for (ChannelRecord& channel : whole.channels) writer.Add(std::move(channel));
+  for (const FollowedRecord& followed : whole.followed) writer.Add(followed);
+  for (const CallTrace& trace : whole.traces) writer.Add(trace);
   for (const CensusRecord& entry : whole.census) writer.Add(entry);
   if (!whole.notes.empty()) writer.AddNotes(whole.notes);
   writer.Close({});
@@ -101,6 +103,10 @@ uint64_t Digest(const Batch& batch) {
   }
   for (const ChannelRecord& channel : batch.channels)
     sum += Digest(channel, HashOfOwner(batch, channel.owner));
+  for (const CallTrace& trace : batch.traces) {
+    sum += absl::HashOf(trace.reply, trace.answer, trace.replied, trace.answered, trace.witness,
+                        HashOfOwner(batch, trace.owner));
+  }
   return sum;
 }
 

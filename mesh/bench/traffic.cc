@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/catalog/plan_sockets.h"
+#include "formats/records/route_keys.h"
 #include "mesh/bench/unresolve.h"
 #include "mesh/model/mesh_catalog.h"
 #include "mesh/sim/traffic/partition.h"
@@ -81,12 +82,27 @@ Traffic::Traffic(Mesh mesh, const sim::Portion& portion, double connections_per_
       connections_per_request_(connections_per_request),
       shippers_(catalog_.host_count()) {}
 
+void Traffic::RenameFollows(pb::HostPlan& plan) const {
+  const auto places = owner_places_.find(plan.host());
+  if (places == owner_places_.end()) return;
+  for (std::string& bytes : *plan.mutable_recording()) {
+    pb::Recording recording;
+    recording.ParseFromString(bytes);
+    for (pb::Recording::Follow& follow : *recording.mutable_follows()) {
+      const auto place = places->second.find(follow.owner());
+      follow.set_owner(place == places->second.end() ? kUnknownOwner : place->second);
+    }
+    bytes = recording.SerializeAsString();
+  }
+}
+
 void Traffic::Apply(pb::HostPlan plan) {
   if (channel_limit_) plan.set_channel_limit(*channel_limit_);
   if (!shippers_.empty()) {
     const std::scoped_lock lock(mutex_);
     new_plans_.push_back(plan);
     plan.clear_channel_limit();
+    RenameFollows(plan);
   }
   network_.Apply(plan);
 }
@@ -138,7 +154,14 @@ std::vector<Batch> Traffic::RecordsOf(sim::SealedSpan sealed) {
     records[span.host] = unresolver.Unresolve(span);
     if (!shippers_.empty()) Ship(span.host, records[span.host].own);
   });
-  has_shipped_ = true;
+  if (!std::exchange(has_shipped_, true)) {
+    const std::scoped_lock lock(mutex_);
+    for (HostId host = 0; host < records.size(); ++host) {
+      uint32_t place = 0;
+      for (const OwnerRecord& owner : records[host].own.owners)
+        owner_places_[host][KeyOfOwner(&owner)] = ++place;
+    }
+  }
   std::vector<Batch> hosts;
   hosts.reserve(records.size());
   for (Unresolver::Records& host : records) hosts.push_back(std::move(host.own));

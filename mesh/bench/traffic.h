@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -52,6 +53,8 @@ class Traffic {
 
  private:
   void Ship(ripplemap::HostId host, ripplemap::Batch& batch);
+  // The simulator knows an owner by its place, and not by its key.
+  void RenameFollows(ripplemap::pb::HostPlan& plan) const;
 
   std::optional<uint32_t> channel_limit_;
   Mesh mesh_;
@@ -62,7 +65,8 @@ class Traffic {
   std::vector<ripplemap::Shipper> shippers_;  // by host, with Options::ships
   bool has_shipped_ = false;
   std::mutex mutex_;
-  std::vector<ripplemap::pb::HostPlan> new_plans_;  // for them, under the mutex
+  std::vector<ripplemap::pb::HostPlan> new_plans_;                          // for them, under the mutex
+  std::map<ripplemap::HostId, std::map<uint32_t, uint32_t>> owner_places_;  // by key, likewise
 };
 
 }  // namespace ripplemesh::bench

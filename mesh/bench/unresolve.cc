@@ -184,6 +184,12 @@ void Unresolver::AddChannel(const HostSpan& span, const Channel& channel, Record
     }
   }
 
+  std::ranges::fill(taken, 0);
+  for (size_t i = 0; i < channel.replies.size() && !span.traces.empty(); ++i) {
+    const Message& reply = channel.replies[i];
+    records.reply_names[reply.name] = parts[reply.peer].replies[taken[reply.peer]++].name;
+  }
+
   if (only_connections) {
     absl::flat_hash_map<std::pair<Micros, uint16_t>, Coin> coins;
     for (const Trial& trial : channel.trials)
@@ -237,6 +243,17 @@ Unresolver::Records Unresolver::Unresolve(const HostSpan& span) const {
               .owners = OwnersOf(span),
               .notes = span.notes}};
   for (const Channel& channel : span.channels) AddChannel(span, channel, records);
+  for (uint32_t owner = 0; owner < span.owners.size(); ++owner) {
+    if (const Offset until = span.owners[owner].followed_until)
+      records.own.followed.push_back({owner, until});
+  }
+  for (CallTrace& trace : records.own.traces = span.traces) {
+    for (uint32_t* name : {&trace.reply, &trace.answer}) {
+      if (const auto moved = records.reply_names.find(*name); moved != records.reply_names.end())
+        *name = moved->second;
+    }
+  }
+  records.reply_names = {};
   for (const OtherTraffic& other : span.other) {
     if (other.kind == OtherTraffic::Kind::kOutside) continue;
     records.own.census.push_back({.client = AddressOf(other.inbound ? other.peer : span.host),

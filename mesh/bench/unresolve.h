@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <utility>
 #include <vector>
 
@@ -20,6 +22,7 @@ class Unresolver {
     ripplemap::Batch own;
     // On replies to this host, each with the server that would have sent it.
     std::vector<std::pair<ripplemap::HostId, ripplemap::ReplyRecord>> reply_trials;
+    absl::flat_hash_map<uint32_t, uint32_t> reply_names;  // by the simulator's, if the host has traces
   };
 
   // The catalog must outlive it.

@@ -10,6 +10,7 @@
 #include "formats/mapfile/map_json.h"
 #include "formats/records/codec.h"
 #include "formats/records/resolve.h"
+#include "mesh/cli/link_funnel.h"
 #include "plumbing/base/command_line.h"
 #include "plumbing/base/file.h"
 #include "roles/collector/store/log_scan.h"
@@ -24,6 +25,7 @@ struct ReplayOptions {
   std::string map;
   std::string records;
   std::string out;
+  bool links = false;
 };
 
 using HostBatches = std::map<std::pair<uint64_t, uint32_t>, std::string>;  // by boot and index
@@ -69,6 +71,7 @@ void Replay(const ReplayOptions& options) {
   ripplemap::Mapper mapper(catalog, {});
   std::vector<ripplemap::pb::Briefing> briefings(analyzers.size());
   ripplemap::SavedMap last;
+  LinkFunnel funnel;
   for (const auto& [span, hosts] : records) {
     std::vector<ripplemap::HostSpan> complete;
     ripplemap::TrialsByHost reply_trials;
@@ -83,6 +86,7 @@ void Replay(const ReplayOptions& options) {
     for (ripplemap::HostSpan& one : complete) {
       const ripplemap::HostId host = one.host;
       std::move(reply_trials[host]).MoveInto(one);
+      funnel.Add(*catalog, one);
       mapper.Absorb(analyzers[host].Analyze(*catalog, briefings[host], std::move(one)));
     }
     if (span == records.rbegin()->first) mapper.SetCatalog(catalog);  // which asks for a version
@@ -97,6 +101,7 @@ void Replay(const ReplayOptions& options) {
                  test.gain().has_high() ? test.gain().high() : INFINITY);
     }
   }
+  if (options.links) fmt::print("{}", funnel.Table());
   if (!options.out.empty()) ripplemap::WriteFileDurably(options.out, ripplemap::ToJson(last));
 }
 
@@ -110,6 +115,7 @@ void AddReplayCommand(CLI::App& app) {
       ->required()
       ->check(CLI::ExistingDirectory);
   command->add_option("--out", options->out, "Write the map that they give to this file");
+  command->add_flag("--links", options->links, "Count each call's replies, rows, witnesses and marks");
   command->callback([options] { Replay(*options); });
 }
 
