@@ -37,6 +37,9 @@ struct Request {
   Nanos answered = kNever;
   Nanos last_answered = kNever;  // when the answer's last piece was sent
   uint32_t answer = 0;
+  // TLS 1.3's tickets come first if the handshake's end and the request are read together. So on a
+  // connection's second turn, what is sent before any call is the answer only if nothing is sent after one.
+  bool provisional = false;
   bool closed = false;
   bool in_program_order = false;  // its reader answered it without leaving its job
   // When its process last had a request answered by another than the reader that had blocked for it.
@@ -54,7 +57,7 @@ struct Request {
   Nanos timer_set = kNever;
   Nanos timer_fired = 0;
 
-  bool IsOpen() const { return answered == kNever && !abandoned; }
+  bool IsOpen() const { return (answered == kNever || provisional) && !abandoned; }
   bool TimerSpans(Nanos instant) const { return timer_set < instant && instant < timer_fired; }
 };
 

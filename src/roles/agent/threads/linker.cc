@@ -16,18 +16,15 @@ constexpr std::array<uint32_t, 3> kOverheads = {0, 22, 29};
 constexpr Nanos kAfterwork = 1'000'000'000;
 // For this long after one thread has finished another's job, staying inside a job shows nothing.
 constexpr Nanos kDistrust = 10'000'000'000;
+// A consumer waits for its queue for at least one part in this many. A loop that a timer paces doesn't.
+constexpr Nanos kLeastIdleShare = 8;
+constexpr uint32_t kRememberedReplies = 256;
 constexpr uint32_t kMostPieces = 3;
 constexpr size_t kMostOpen = 32;  // requests or calls, on one connection
 constexpr uint64_t kEventsBetweenTrims = 4096;
 constexpr Nanos kNanosInMicro = 1000;
 
 bool IsAlert(uint32_t bytes) { return bytes == kAlert + kOverheads[1] || bytes == kAlert + kOverheads[2]; }
-
-Request* DeliveryOf(const std::shared_ptr<Input>& input) {
-  Request* request = RequestOf(input);
-  return request != nullptr && request->carrier == Carrier::kDelivery && input->depth == 0 ? request
-                                                                                           : nullptr;
-}
 
 // The request that came on the socket itself, if `input` is one.
 Request* OwnRequest(const std::shared_ptr<Input>& input) {
@@ -157,6 +154,11 @@ void Linker::ReadRequest(Process& process, Socket& socket, const ThreadEvent& re
   Activity& activity = process.activity;
   if (read.bytes == 0) return activity.ReadOther(read);
   const Nanos arrived = activity.Arrival(read, read.instant);
+  if (Request* last = RequestOf(socket.input);
+      last != nullptr && last->provisional && last->answered != kNever) {
+    last->provisional = false;
+    socket.requests.clear();
+  }
   // More of a request that has made calls is taken for another, unless its handler reads it.
   if (const Request* last = RequestOf(socket.input);
       IsOpen(last) && (!last->has_calls || arrived - socket.input->arrived < kSameMoment ||
@@ -165,6 +167,15 @@ void Linker::ReadRequest(Process& process, Socket& socket, const ThreadEvent& re
     activity.Read(read, socket.input, false);
     return;
   }
+  const bool may_end_handshake = ++socket.turns == 2 && read.how == kTcpServer && socket.requests.empty() &&
+                                 !socket.input->request->has_calls;
+  Open(socket, read, read.how == kUnixServer ? Carrier::kUnix : Carrier::kNetwork);
+  socket.input->request->provisional = may_end_handshake;
+  socket.input->arrived = arrived;
+  activity.ReadRequest(read, socket.input);
+}
+
+void Linker::Open(Socket& socket, const ThreadEvent& read, Carrier carrier) {
   auto& open = socket.requests;
   socket.shared |= !open.empty();
   for (const auto& request : open) request->muddled = true;
@@ -172,13 +183,33 @@ void Linker::ReadRequest(Process& process, Socket& socket, const ThreadEvent& re
     open.front()->abandoned = true;
     open.erase(open.begin());
   }
-  open.push_back(std::make_shared<Request>(
-      Request{.carrier = read.how == kUnixServer ? Carrier::kUnix : Carrier::kNetwork,
-              .socket = read.object,
-              .reader = Activity::ActorOf(read),
-              .muddled = socket.shared}));
-  socket.input = std::make_shared<Input>(Input{.request = open.back(), .arrived = arrived});
-  activity.ReadRequest(read, socket.input);
+  open.push_back(std::make_shared<Request>(Request{.carrier = carrier,
+                                                   .socket = read.object,
+                                                   .reader = Activity::ActorOf(read),
+                                                   .usual_wait = socket.usual_wait,
+                                                   .muddled = socket.shared}));
+  socket.input = std::make_shared<Input>(Input{.request = open.back()});
+}
+
+void Linker::Answer(Process& process, Socket& socket, const ThreadEvent& send, const Step& step,
+                    uint32_t name) {
+  auto& open = socket.requests;
+  const Request* linked = RequestOf(step.input);
+  auto answered = std::ranges::find(open, linked, &std::shared_ptr<Request>::get);
+  if (answered == open.end() && open.size() == 1) {
+    // Unless it is more of another answer.
+    if (!socket.shared || linked == nullptr || linked->socket != send.object ||
+        send.time - linked->answered > kBriefRun)
+      answered = open.begin();
+  }
+  if (answered == open.end()) return;
+  Request& request = **answered;
+  if (request.provisional && request.answered != kNever && (!request.has_calls || IsAlert(send.bytes)))
+    return;
+  request.provisional &= !request.has_calls;
+  if (!request.provisional) process.activity.NoteAnswer(send, request);
+  WalkBack(step, request, name, send.time);
+  if (!request.provisional) open.erase(answered);
 }
 
 void Linker::SendAnswer(Process& process, Socket& socket, const ThreadEvent& send) {
@@ -190,40 +221,15 @@ void Linker::SendAnswer(Process& process, Socket& socket, const ThreadEvent& sen
     if (!socket.sent_last) reply.name = std::max<uint32_t>(next_name_++, 1);
     name = reply.name;
   }
-  const Step step = process.activity.Send(send);
-  Request* linked = RequestOf(step.input);
-  if (linked != nullptr && linked->socket != send.object) linked = nullptr;
-  auto& open = socket.requests;
-  const bool goes_on =
-      socket.shared && linked != nullptr && !linked->IsOpen() && send.time - linked->answered < kBriefRun;
-  if (open.empty() || goes_on) {
-    if (socket.input && !IsAlert(send.bytes) && !goes_on) socket.input->request->last_answered = send.time;
-    return;
-  }
-  // A send that is linked to none of the open requests may be the answer of any.
-  const bool is_known = IsOpen(linked);
-  for (const auto& request : std::exchange(open, {})) {
-    if (is_known && request.get() != linked) {
-      open.push_back(request);
-      continue;
-    }
-    process.activity.NoteAnswer(send, *request);
-    WalkBack(step, *request, name, send.time);
-  }
+  Answer(process, socket, send, process.activity.Send(send), name);
+  if (socket.input && !IsAlert(send.bytes)) socket.input->request->last_answered = send.time;
 }
 
 void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send) {
-  Activity& activity = process.activity;
-  Call call{.sender = Activity::ActorOf(send), .sent = send.time};
-  if (Request* delivery = DeliveryOf(socket.input); IsOpen(delivery)) {
-    call.step = activity.Send(send);
-    activity.NoteAnswer(send, *delivery);
-    WalkBack(call.step, *delivery, send.name, send.time);
-  } else if (const std::optional<Call> dial = std::exchange(socket.dial, std::nullopt)) {
-    call.step = activity.SendFirst(send, dial->step, dial->sent);
-  } else {
-    call.step = activity.Send(send);
-  }
+  const std::optional<Call> dial = std::exchange(socket.dial, std::nullopt);
+  Call call{dial ? process.activity.SendFirst(send, dial->step, dial->sent) : process.activity.Send(send),
+            Activity::ActorOf(send), send.time};
+  Answer(process, socket, send, call.step, send.name);
   Request* request = RequestOf(call.step.input);
   if (request != nullptr) {
     const Nanos afterwork = request->carrier == Carrier::kDelivery ? 0 : kAfterwork;
@@ -251,30 +257,29 @@ void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send)
 }
 
 void Linker::BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived) {
-  const Nanos waited_since = std::max(socket.input ? socket.input->arrived : 0,
-                                      socket.calls.empty() ? 0 : socket.calls.front().sent);
-  if (Request* delivery = DeliveryOf(socket.input); IsOpen(delivery)) delivery->abandoned = true;
+  const Nanos last = socket.input ? socket.input->arrived : 0;
   socket.replied = {};
   if (!socket.calls.empty()) {
     socket.replied = std::move(socket.calls.front());
     socket.calls.erase(socket.calls.begin());
   }
   socket.pieces = 0;
-  socket.input = std::make_shared<Input>();
   const Step& step = socket.replied.step;
   const Request* request = RequestOf(step.input);
-  const bool outwaits = request == nullptr ||
-                        (request->carrier == Carrier::kDelivery && socket.usual_wait > request->usual_wait);
-  if (outwaits && socket.replies >= 2 && read.how == kTcpClient) {
-    socket.input->request = std::make_shared<Request>(Request{
-        .carrier = Carrier::kDelivery, .reader = Activity::ActorOf(read), .usual_wait = socket.usual_wait});
+  const bool is_awaited = socket.replies >= 2 && kLeastIdleShare * socket.usual_wait > socket.usual_cycle;
+  if (is_awaited && read.how == kTcpClient &&
+      (request == nullptr ||
+       (request->carrier == Carrier::kDelivery && socket.usual_wait > request->usual_wait))) {
+    Open(socket, read, Carrier::kDelivery);
   } else if (request != nullptr) {
-    *socket.input = {.request = step.input->request, .call = step, .depth = step.input->depth + 1};
+    socket.input = std::make_shared<Input>(Input{step.input->request, step, step.input->depth + 1});
+  } else {
+    socket.input = std::make_shared<Input>();
   }
-  if (waited_since == 0) return;
-  constexpr uint32_t kRemembered = 256;
-  socket.replies = std::min(socket.replies + 1, kRemembered);
-  socket.usual_wait += (arrived - waited_since - socket.usual_wait) / socket.replies;
+  if (last == 0) return;
+  socket.replies = std::min(socket.replies + 1, kRememberedReplies);
+  socket.usual_wait += (arrived - std::max(last, socket.replied.sent) - socket.usual_wait) / socket.replies;
+  socket.usual_cycle += (arrived - last - socket.usual_cycle) / socket.replies;
 }
 
 void Linker::ReadReply(Process& process, Socket& socket, const ThreadEvent& read) {
@@ -301,7 +306,7 @@ void Linker::ReadReply(Process& process, Socket& socket, const ThreadEvent& read
   if (!goes_on && !is_piece) BeginReply(socket, read, arrived);
   if (stamp != 0 || !goes_on || arrived != read.time) socket.input->arrived = arrived;
 
-  if (!goes_on && DeliveryOf(socket.input) != nullptr)
+  if (!goes_on && OwnRequest(socket.input) != nullptr)
     return process.activity.ReadRequest(read, socket.input);
   const bool woke =
       process.activity.Read(read, socket.input, socket.replied.sender == Activity::ActorOf(read));
@@ -325,8 +330,11 @@ void Linker::Close(Process& process, const ThreadEvent& event) {
   unix_replies_.erase(event.object);
   const auto socket = process.sockets.find(event.object);
   if (socket == process.sockets.end()) return;
-  for (const auto& request : socket->second.requests) request->abandoned = true;
-  if (Request* delivery = DeliveryOf(socket->second.input); IsOpen(delivery)) delivery->abandoned = true;
+  for (const auto& request : socket->second.requests) {
+    request->abandoned = request->answered == kNever;
+    request->provisional = false;
+  }
+
   process.sockets.erase(socket);
 }
 

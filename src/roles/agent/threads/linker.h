@@ -8,9 +8,9 @@
 // Where requests overlap on a connection, a send answers the one that it is linked to, and replies are taken
 // to come in order. If they don't, the walk meets another request, and gives no witness.
 //
-// A message on a client's socket that belongs to no request is taken for a delivery, whose answer is the next
-// send on that socket. A loop that calls two servers in turn is the consumer of the one for which it waits
-// longer.
+// A message on a client's socket that belongs to no request is a delivery, if that socket is awaited for much
+// of the time. Its answer is a send on that socket. A loop that calls two servers in turn is the consumer of
+// the one for which it waits longer.
 //
 // A process whose events have a gap starts afresh, and its open requests are never answered. So does the
 // largest process if the linker holds too much.
@@ -67,6 +67,7 @@ class Linker {
   struct Socket {
     std::shared_ptr<Input> input;  // the latest request or reply
     bool sent_last = false;
+    uint32_t turns = 0;                                         // of a client, as far as they were seen
     absl::InlinedVector<std::shared_ptr<Request>, 1> requests;  // that await their answers
     absl::InlinedVector<Call, 1> calls;                         // that await their replies
     Call replied;                                               // the call of `input`
@@ -74,8 +75,9 @@ class Linker {
     uint32_t pieces = 0;                                        // of `input`
     uint32_t datagram = 0;                                      // the name of the next one
     uint32_t replies = 0;
-    Nanos usual_wait = 0;
-    bool shared = false;  // requests, or the calls of different ones, have overlapped
+    Nanos usual_wait = 0;   // for a message, since the last one or since the call
+    Nanos usual_cycle = 0;  // from one message to the next
+    bool shared = false;    // requests, or the calls of different ones, have overlapped
     ControlFrames frames;
   };
 
@@ -101,6 +103,9 @@ class Linker {
 
   void Restart(Process& process);
   void ReadRequest(Process& process, Socket& socket, const ThreadEvent& read);
+  static void Open(Socket& socket, const ThreadEvent& read, Carrier carrier);
+  static void Answer(Process& process, Socket& socket, const ThreadEvent& send, const Step& step,
+                     uint32_t name);
   void ReadReply(Process& process, Socket& socket, const ThreadEvent& read);
   void BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived);
   void List(const Socket& socket, const ThreadEvent& read, const CallTrace& row, bool woke);

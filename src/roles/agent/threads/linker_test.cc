@@ -329,6 +329,19 @@ TEST_F(LinkerTest, OverlappingRequestsGetTheirOwnAnswers) {
   EXPECT_EQ(WitnessOf(kC), kReleased);
 }
 
+TEST_F(LinkerTest, OnlyAConnectionsSecondTurnMayBeginWithTickets) {
+  BeginInLoop();
+  Send(kMain, kClient);
+  for (const uint64_t callee : {kB, kC}) {
+    Receive(kMain, kClient);
+    Send(kMain, kClient);
+    Block(kMain, callee);
+    Send(kMain, kClient);
+  }
+  EXPECT_EQ(WitnessOf(kB), kReleased);
+  EXPECT_EQ(WitnessOf(kC), kUnknown);
+}
+
 TEST_F(LinkerTest, PingsAreNoAnswers) {
   for (int request = 0; request < 2; ++request) {
     BeginInLoop();
@@ -392,6 +405,17 @@ TEST_F(LinkerTest, ALoopConsumesFromTheServerThatItWaitsForLonger) {
   EXPECT_EQ(Rows().at(kB).request, Carrier::kDelivery);
   EXPECT_EQ(Rows().at(kB).answer, kQueue);
   EXPECT_EQ(WitnessOf(kB), kReleased);
+}
+
+TEST_F(LinkerTest, ALoopThatATimerPacesIsNoConsumer) {
+  for (int turn = 0; turn < 6; ++turn) {
+    Block(kMain, kB);
+    Block(kMain, kC);
+    Sleep(kMain, kSleepsForTime, kPool, 100);
+    Pass(100);
+    Wake(kMain);
+  }
+  EXPECT_TRUE(Rows().empty());
 }
 
 TEST_F(LinkerTest, TooManyObjectsMakeAProcessStartAfresh) {

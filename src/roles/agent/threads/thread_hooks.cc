@@ -75,6 +75,7 @@ void ThreadHooks::Follow(std::span<const FollowedProcess> processes, uint32_t al
     ++std::atomic_ref(place.gaps);
     place.started_ns = process.started_ns;
     place.tries = 1;
+    place.sends_datagrams = false;
     reader_.begin(index, process.owner);
     places.Set(task, index);
   }

@@ -69,6 +69,7 @@ struct FollowedPlace {
   int64_t allowance;  // of events
   uint32_t gaps;      // changes whenever an event is lost
   uint32_t tries;     // of finding a goroutine, in vain
+  bool sends_datagrams;
 } __attribute__((aligned(64)));
 
 // A process whose hint is zero is not followed, which spares nearly all others the map.

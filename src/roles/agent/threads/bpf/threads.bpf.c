@@ -87,6 +87,7 @@ static __always_inline void Describe(const struct Call* call, const struct Targe
 
 // The name is that of NameOfDatagram() in the packet sensor, and comes from the headers.
 static __always_inline void ReportDatagram(struct task_struct* task, const struct Call* call, int place) {
+  if (!At(place)->sends_datagrams) return;
   const struct Target target = TargetOf(task, call->arguments[0], false);
   const struct sock* socket = target.socket;
   if (!socket || target.kind != kUdpSocket) return;
@@ -151,6 +152,7 @@ SEC("tp_btf/sys_enter") int on_call(const uint64_t* arguments) {
   if (target.object == 0 || (!socket && !Writes(number))) return 0;
   const bool is_tcp = socket && target.kind <= kTcpServer;
   if (number == __NR_connect && !is_tcp) return 0;
+  if (socket && target.kind == kUdpSocket) At(place)->sends_datagrams = true;
   if (Writes(number) && is_tcp) {
     if (BPF_CORE_READ(socket, __sk_common.skc_state) == BPF_TCP_SYN_SENT) return 0;
     event.name = BPF_CORE_READ((const struct tcp_sock*)socket, write_seq);
