@@ -135,6 +135,24 @@ TEST_F(OwnersTest, KnowsTheOwnerOfAnIdleConnectionOlderThanTheAgent) {
   EXPECT_EQ(Describe(owners().Caller(open.begin()->second.owner_id)), "python3:8001");
 }
 
+TEST_F(OwnersTest, KnowsByTheSecondCensusTheConnectionsOfAWorkerThatHasSentNothing) {
+  Start(kOtherHost, "idle_pool 7011 7001");
+  Start(kOtherHost, "publisher 7012");
+  ShellIn(kOtherHost, "until [ $(ss -Hltn | grep -c ':701[12]') = 2 ]; do sleep 0.02; done");
+  Start(kHost, "idle_worker 8001 7011 7012");
+  ShellIn(kHost, "until ss -Htn state fin-wait-2 | grep -q :7012; do sleep 0.02; done");
+  WatchFor(0);
+  OpenConnections open;
+  for (int census = 0; census < 2; ++census) {
+    owners().Poll();
+    ripplemesh::VisitNode(kHost, [&] { open = ListOpenConnections(); });
+    owners().Attribute(open);
+  }
+  ASSERT_EQ(open.size(), 2);
+  for (const auto& [cookie, connection] : open)
+    EXPECT_EQ(Describe(owners().Caller(connection.owner_id)), "python3:8001") << connection.ends.server_port;
+}
+
 TEST_F(OwnersTest, KnowsASubscriberBehindNatThatIsOlderThanTheAgent) {
   AddNatRule("output", "tcp dport 80 dnat ip to 10.9.0.1:4222");
   Start(kOtherHost, "publisher 4222");

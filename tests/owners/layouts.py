@@ -201,6 +201,20 @@ def idle_pool(port: str, callee: str) -> None:
         answer(listen(port))
 
 
+def idle_worker(port: str, callee: str, closing_callee: str) -> None:
+    """Only a worker that gets no request has connections, and one of them is half closed."""
+
+    def work() -> None:
+        with socket.create_connection((OTHER_HOST, int(callee))):
+            with socket.create_connection((OTHER_HOST, int(closing_callee))) as closing:
+                closing.shutdown(socket.SHUT_WR)
+                pause()
+
+    with listen(port):
+        fork(work)
+        pause()
+
+
 def publisher(port: str) -> None:
     connection = listen(port).accept()[0]
     while True:

@@ -624,18 +624,31 @@ void Owners::Attribute(OpenConnections& open) {
     }
   }
   idle_calls_.clear();
-  if (wanted.empty()) return;
   for (const auto& [id, entry] : entries_) {
+    if (wanted.empty()) break;
+    // Only the command line could complete its name, and a sweep has none.
+    if (entry.sender.notice == kBySweep && entry.owner != nullptr && entry.owner->listeners.empty() &&
+        entry.command.size() + 1 >= sizeof(ProcessFacts::command))
+      continue;
     for (const uint32_t inode : ProcessTree::ConnectionsOf(entry.process)) {
       const auto found = wanted.find(inode);
       if (found == wanted.end()) continue;
       uint32_t& holder = found->second->owner_id;
-      const bool shared = holder != 0 && entries_.at(holder).owner != entry.owner;
-      holder = shared ? 0 : id;
-      if (shared) wanted.erase(found);
+      const Entry* other = holder == 0 ? nullptr : &entries_.at(holder);
+      if (other != nullptr && other->owner != entry.owner && other->process != entry.process) {
+        holder = 0;
+        wanted.erase(found);
+      } else if (other == nullptr || other->sender.notice == kBySweep) {
+        holder = id;
+      }
     }
   }
-  for (const auto& [inode, connection] : wanted) idle_calls_[connection->ends] = connection->owner_id;
+  std::set<uint32_t> unheld;
+  for (const auto& [inode, connection] : wanted) {
+    idle_calls_[connection->ends] = connection->owner_id;
+    if (connection->owner_id == 0) unheld.insert(inode);
+  }
+  sweep_.WantHolders(std::move(unheld));
 }
 
 void Owners::Attribute(Event& event) {

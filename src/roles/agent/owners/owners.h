@@ -83,7 +83,8 @@ class Owners {
   bool IsHosts(const Address& address) const;
   bool IsAgent(uint32_t id) const;
   // Gives IDs to the host's calls that have none, because they have been idle since before the agent. It
-  // looks among the processes that it knows. Takes out the socket pairs of which one program has both ends.
+  // looks among the processes that it knows, and has the others found for the next call. Takes out the socket
+  // pairs of which one program has both ends.
   void Attribute(OpenConnections& open);
   // Gives those IDs to the messages that are pushed to such a connection.
   void Attribute(Event& event);

@@ -40,6 +40,11 @@ void Sweep::Poll() {
   next_sweep_ = now + std::clamp(kRestPerWork * std::exchange(spent_, 0), kShortestRest, kMinute);
 }
 
+void Sweep::WantHolders(std::set<uint32_t> inodes) {
+  if (!wanted_inodes_ && !inodes.empty()) next_sweep_ = 0;
+  wanted_inodes_ = std::move(inodes);
+}
+
 // A server's workers have its listeners, and are left out.
 void Sweep::Visit(const ListedProcess& process) {
   std::optional<ProcessView> view = inspector_.Inspect(process.id, process.network);
@@ -48,7 +53,10 @@ void Sweep::Visit(const ListedProcess& process) {
   const auto parent = listeners_.find({process.parent, process.id.cgroup});
   const bool has_own = !view->listeners.empty() && (parent == listeners_.end() ||
                                                     !std::ranges::includes(parent->second, view->listeners));
-  if (has_own || std::ranges::any_of(view->served, MayBeOfPair)) inspector_.Sight(process);
+  const auto is_wanted = [this](uint32_t inode) { return wanted_inodes_ && wanted_inodes_->contains(inode); };
+  if (has_own || std::ranges::any_of(view->served, MayBeOfPair) ||
+      std::ranges::any_of(view->connections, is_wanted))
+    inspector_.Sight(process);
   if (!view->listeners.empty()) listeners_[{process.id.task, process.id.cgroup}] = std::move(view->listeners);
 }
 

@@ -195,7 +195,7 @@ __noinline int InspectFile(uint64_t address) {
   const bool accepted = state != BPF_TCP_LISTEN && state != BPF_TCP_CLOSE && WasAccepted(sk);
   const bool may_be_paired =
       BPF_CORE_READ(sk, __sk_common.skc_daddr) == BPF_CORE_READ(sk, __sk_common.skc_rcv_saddr);
-  if (state == BPF_TCP_ESTABLISHED && (!accepted || may_be_paired)) {
+  if (state != BPF_TCP_LISTEN && state != BPF_TCP_CLOSE && (!accepted || may_be_paired)) {
     answer->connections[answer->connection_count++ % kFilesInPage] = BPF_CORE_READ(file, f_inode, i_ino);
   }
   if (state != BPF_TCP_LISTEN && state != BPF_TCP_CLOSE && !accepted) return 0;
