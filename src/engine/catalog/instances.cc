@@ -185,7 +185,7 @@ std::set<ServiceSocket> ContainerSockets(const Catalog& catalog, ServiceId servi
   std::set<ServiceSocket> sockets;
   for (const auto& [id, row] : RowsOf(catalog, service, host)) {
     for (const ServiceSocket& socket : row.container_sockets) {
-      if (socket.address != Address() && !catalog.service(service).leased()) sockets.insert(socket);
+      if (socket.address != Address()) sockets.insert(socket);
       for (const auto& lease : catalog.InstancesOn(host)) {
         if (lease->service != service || !lease->term.open() || lease->data.container() != id.container)
           continue;

@@ -4,8 +4,9 @@
 // the name of its earlier calls must outlast both, so the catalog keeps a row for it. These invariants hold:
 //
 // 1. An instance's ID is its host, its service and its workload. No restart, port or address changes it.
-// 2. Its state is not in its row, so a change of state makes no version of the catalog. It is running while
-//    it has an open lease, unheard while the host of that lease is in doubt, and stopped with no open lease.
+// 2. Its state is not in its row. It is running while it has an open lease, unheard while the host of that
+//    lease is in doubt, and stopped with no open lease. So a change of state makes no version of the catalog,
+//    unless a container has stopped or started again: the row has its address meanwhile.
 // 3. Silence only makes an instance unheard. Its lease ends when its agent says that it has stopped, when
 //    other hosts have taken all of its host's addresses, or when its host is retired.
 // 4. A row's traces, sockets and earlier names only grow, so nothing but an order widens what may be held.
@@ -76,7 +77,8 @@ HostInstances RowsOf(const Catalog& catalog, ServiceId service, HostId host);
 // and so is a host on which that is all.
 std::map<HostId, std::set<ServiceSocket>> StoppedInstances(const Catalog& catalog, ServiceId service);
 
-// Where the service listens at its containers' own addresses on the host, as far as the agent has told.
+// Where the service listens at its containers' own addresses on the host, as far as the agent has told. One
+// that has stopped keeps its last address until another workload is seen there.
 std::set<ServiceSocket> ContainerSockets(const Catalog& catalog, ServiceId service, HostId host);
 
 // The service that takes a request which has arrived on the host, also at a listed container's own address.

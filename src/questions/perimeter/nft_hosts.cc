@@ -23,6 +23,16 @@ std::vector<Destination> GuardSocket(Guards& guards, ServiceId id, const Service
   return guarded;
 }
 
+void GuardContainers(Guards& guards, ServiceId id, HostId host) {
+  for (const ServiceSocket& socket : guards.perimeter.ContainerSocketsOf(id, host)) {
+    for (const Destination& to : GuardedAt(guards.perimeter, socket)) {
+      guards.services.insert(id);
+      if (to.udp) guards.udp_ports[id].insert(to.port);
+      guards.parts[host].containers.try_emplace(to, id);
+    }
+  }
+}
+
 void GuardInstance(Guards& guards, ServiceId id, HostId host) {
   HostPart& part = guards.parts[host];
   std::set<std::pair<uint16_t, bool>> ports;
@@ -32,13 +42,7 @@ void GuardInstance(Guards& guards, ServiceId id, HostId host) {
       if (IsRouted(guards.catalog, socket)) part.containers.try_emplace(to, id);
     }
   }
-  for (const ServiceSocket& socket : guards.perimeter.ContainerSocketsOf(id, host)) {
-    for (const Destination& to : GuardedAt(guards.perimeter, socket)) {
-      guards.services.insert(id);
-      if (to.udp) guards.udp_ports[id].insert(to.port);
-      part.containers.try_emplace(to, id);
-    }
-  }
+  GuardContainers(guards, id, host);
   for (const Destination& to : WildcardsOf(guards.catalog, id, host)) {
     if (!ports.contains({to.port, to.udp})) continue;
     guards.wildcards.insert(to);
@@ -49,6 +53,7 @@ void GuardInstance(Guards& guards, ServiceId id, HostId host) {
 void GuardStoppedMembers(Guards& guards, HostId host) {
   const auto stopped = guards.perimeter.stopped().find(host);
   if (stopped == guards.perimeter.stopped().end()) return;
+  for (const auto& member : guards.perimeter.members()) GuardContainers(guards, member.first, host);
   for (const auto& [socket, id] : stopped->second) {
     for (const Destination& to : GuardedAt(guards.perimeter, socket)) {
       guards.services.insert(id);

@@ -82,6 +82,12 @@ TEST_F(StoppedMember, IsGuardedForItsProtocolAndAtItsAddress) {
                              Not(HasSubstr("dport 90"))));
 }
 
+TEST_F(StoppedMember, IsGuardedAtItsContainersLastAddress) {
+  Place(
+      {.of_rows = R"(container_sockets { port: 80 } container_sockets { port: 80 address: "172.17.0.5" })"});
+  EXPECT_THAT(WriteFor("two").text, HasSubstr("172.17.0.5 . 80 : jump service_"));
+}
+
 TEST_F(StoppedMember, AHostThatNeverHadOneIsSaidToGuardNothing) {
   Place({.of_catalog = R"(hosts { name: "three" addresses: "10.0.9.3" })"});
   EXPECT_THAT(WriteFor("three").warnings, Contains(HasSubstr("NOT GUARDED: three runs nothing inside")));

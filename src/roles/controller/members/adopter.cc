@@ -86,17 +86,15 @@ std::set<ServiceId> ListedAs(const ListedCatalog& listed, HostId host, const pb:
   return services;
 }
 
-// A listed container's address must leave its row once it has stopped, or its rules would cut the next there.
-void ClearLeftAddresses(const pb::HostSurvey& survey, const HostInstances& known, HostInstances& found) {
-  const auto is_left = [&](const ServiceSocket& socket) {
-    const auto has_it = [&](const pb::Sighted& program) {
+// A stopped container keeps its address, where it will most likely start again, until another is seen there.
+void ClearTakenAddresses(const pb::HostSurvey& survey, const HostInstances& known, HostInstances& found) {
+  const auto is_taken = [&](const ServiceSocket& socket) {
+    return std::ranges::any_of(survey.programs(), [&](const pb::Sighted& program) {
       return std::ranges::count(program.addresses(), socket.address, Address::Parse) > 0;
-    };
-    return socket.address != Address() &&
-           (survey.settled() || std::ranges::any_of(survey.programs(), has_it));
+    });
   };
   for (const auto& [id, row] : known) {
-    if (!found.contains(id) && std::ranges::any_of(row.container_sockets, is_left)) found[id] = {};
+    if (!found.contains(id) && std::ranges::any_of(row.container_sockets, is_taken)) found[id] = {};
   }
 }
 
@@ -352,8 +350,23 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
                        .container_addresses = {Address()}});
     wanted[placed->instance.id()] = *placed;
   }
+  for (const auto& [key, placed] : host.placed) {
+    if (!wanted.contains(key)) KeepAddresses(name, placed.instance);
+  }
   Trace(name, host, *host.report, namings);
   SetLeases(host, std::move(wanted), report);
+}
+
+// Its row takes them over from its lease, which is about to end.
+void Adopter::KeepAddresses(const std::string& host, const pb::WorkloadInstance& instance) {
+  const auto known = table_[host].find({instance.workload(), instance.unit(), instance.container()});
+  if (known == table_[host].end()) return;
+  InstanceRow row = known->second;
+  for (const ServiceSocket& socket : known->second.container_sockets) {
+    for (const std::string& text : instance.addresses())
+      row.container_sockets.insert({Address::Parse(text).value_or(Address()), socket.port, socket.protocol});
+  }
+  Remember(host, {{known->first, row}});
 }
 
 void Adopter::Trace(const std::string& name, Host& host, const pb::HostSurvey& survey,
@@ -381,7 +394,7 @@ void Adopter::Trace(const std::string& name, Host& host, const pb::HostSurvey& s
     if (is_free || early_places.contains(PlaceOf(newcomer))) host.early_places.insert(PlaceOf(newcomer));
   }
   HostInstances found = TracePrograms(name, namings, known, orders, unseen);
-  ClearLeftAddresses(survey, known, found);
+  ClearTakenAddresses(survey, known, found);
   Remember(name, found);
 }
 

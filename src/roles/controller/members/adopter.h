@@ -92,6 +92,7 @@ class Adopter {
   void SetLeases(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report);
   void ReviewInstances(const std::string& name, Host& host, Micros now, pb::SourceReport& report);
   void Remember(const std::string& host, const HostInstances& found);
+  void KeepAddresses(const std::string& host, const pb::WorkloadInstance& instance);
   void Trace(const std::string& name, Host& host, const pb::HostSurvey& survey, std::span<Naming> namings);
   bool StaysExempt(const std::string& name, const Host& host, const std::string& service,
                    const Traces& traces) const;

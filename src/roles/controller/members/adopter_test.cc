@@ -344,7 +344,7 @@ TEST_F(Adopting, WorkloadsThatComeAndGoUnderOneNameDoNotGrowTheTable) {
   EXPECT_EQ(Budget("job"), 0U);
 }
 
-TEST_F(Adopting, AContainerHasTheAddressOfItsWorkloadForAsLongAsItRunsThere) {
+TEST_F(Adopting, AContainerHasTheAddressOfItsWorkloadUntilAnotherIsSeenThere) {
   Apply(
       R"(hosts { name: "a" site: "s" addresses: "10.0.0.1" } services { name: "shop" port: 8080 hosts: "a" })");
   const auto at = [](int last) { return ElementsAre(ServiceSocket{Address::FromV4(0xac110000 + last), 80}); };
@@ -359,7 +359,13 @@ TEST_F(Adopting, AContainerHasTheAddressOfItsWorkloadForAsLongAsItRunsThere) {
     EXPECT_THAT(sockets("cache"), at(last + 1));
   }
   RunOnA("");
+  Pass(2 * kHour);
+  EXPECT_THAT(sockets("shop"), at(4));
+  EXPECT_THAT(sockets("cache"), at(5));
+  RunOnA(Container("cache", R"(addresses: "172.17.0.4" own_ports: 80)"));
   EXPECT_THAT(sockets("shop"), IsEmpty());
+  EXPECT_THAT(sockets("cache"), at(4));
+  RunOnA(Container("next", R"(addresses: "172.17.0.4" own_ports: 80)"));
   EXPECT_THAT(sockets("cache"), IsEmpty());
 }
 
