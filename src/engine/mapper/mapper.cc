@@ -211,6 +211,7 @@ struct Mapper::State {
     inventory.ForgetOld(*catalog, reached);
     ledger.DropFruitless(reached);
     ReviewClaims({.catalog = *catalog,
+                  .heirs = *heirs,
                   .policy = policy,
                   .inventory = inventory,
                   .stays = stays,
@@ -336,9 +337,12 @@ RoundResult Mapper::Decide(Micros now) {
   RoundResult result;
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.ReviewIfDue(now, result.tests);
-  state.dependencies.Decide(
-      {.catalog = *state.catalog, .inventory = state.inventory, .identities = state.identities, .now = now},
-      result.tests);
+  state.dependencies.Decide({.catalog = *state.catalog,
+                             .heirs = *state.heirs,
+                             .inventory = state.inventory,
+                             .identities = state.identities,
+                             .now = now},
+                            result.tests);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.rates_due =

@@ -46,7 +46,8 @@ std::string ExplainGrounds(std::string_view grounds) {
     return "it may have rested on an older rule or a wrong name, and a new test did not bear it out";
   if (grounds == kUnawaited) return "its requests were traced, and hardly any still waited for such a call";
   if (grounds == kWithdrawn) return "no sound test supports it, though it may be true";
-  if (grounds == kRetired) return "an operator retired one of its services, or all of the caller's hosts";
+  if (grounds == kRetired)
+    return "one of its services was retired or renamed, or all of the caller's hosts were retired";
   return "a newer test showed its absence";
 }
 

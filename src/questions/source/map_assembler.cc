@@ -10,7 +10,6 @@
 
 #include "questions/source/current_rates.h"
 #include "questions/source/in_pieces.h"
-#include "questions/source/map_summary.h"
 #include "questions/source/packing.h"
 #include "questions/source/stored_leases.h"
 #include "questions/source/tidy_entries.h"
@@ -59,7 +58,9 @@ struct MapAssembler::Section {
     TidyEntries(*rest);
     if (!rates.empty()) ApplyRates(ParseMessage<pb::Map>(rates), *rest);
     if (stopped) ForgetRates(*rest);
-    unmerged = CountUnmerged(*rest) > 0;
+    for (const pb::Unexplained& entry : rest->unexplained()) {
+      if (IsStray(entry, *rest)) strays.push_back(&entry);
+    }
     const google::protobuf::Reflection& reflection = *pb::Map::GetReflection();
     std::vector<const FieldDescriptor*> fields;
     reflection.ListFields(*rest, &fields);
@@ -81,7 +82,7 @@ struct MapAssembler::Section {
   Arena arena;
   pb::Map* rest = Arena::CreateMessage<pb::Map>(&arena);
   std::vector<std::pair<const FieldDescriptor*, google::protobuf::Message*>> listed;
-  bool unmerged = false;
+  std::vector<const pb::Unexplained*> strays;
 };
 
 struct MapAssembler::Version {
@@ -163,8 +164,15 @@ std::shared_ptr<const pb::Map> MapAssembler::Assemble(const pb::StoredMap& store
     version->catalog = ReadCatalog(stored, read);
   }
   pb::Map* map = Arena::CreateMessage<pb::Map>(&version->arena);
-  for (const auto& section : version->sections) section->LendTo(*map);
-  if (std::ranges::any_of(version->sections, &Section::unmerged)) TidyEntries(*map);
+  absl::flat_hash_set<const pb::Unexplained*> strays;
+  for (const auto& section : version->sections) {
+    section->LendTo(*map);
+    strays.insert(section->strays.begin(), section->strays.end());
+  }
+  if (!strays.empty()) {
+    DropRepeatedStrays(strays, *map);
+    TidyEntries(*map);
+  }
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): callers get the map as const.
   map->unsafe_arena_set_allocated_catalog(const_cast<pb::Catalog*>(version->catalog.get()));
   map->set_version(stored.version());

@@ -78,16 +78,11 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   return summary;
 }
 
-// A section has the rate of its own service, and of no other.
-size_t CountUnmerged(const pb::Map& section) {
-  return std::ranges::count_if(section.unexplained(), [&](const pb::Unexplained& entry) {
-    return IsOutsideClient(entry) && !section.requests_per_s().contains(entry.to());
-  });
-}
-
 pb::ClusterStatus::MapSummary SummarizeSection(const pb::Map& section) {
   pb::ClusterStatus::MapSummary summary = SummarizeMap(section);
-  if (const size_t unmerged = CountUnmerged(section)) summary.set_unmerged(unmerged);
+  const auto is_stray = [&](const pb::Unexplained& entry) { return IsStray(entry, section); };
+  if (const auto strays = std::ranges::count_if(section.unexplained(), is_stray))
+    summary.set_unmerged(strays);
   return summary;
 }
 

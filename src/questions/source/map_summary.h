@@ -7,8 +7,6 @@
 namespace ripplemap {
 
 pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map);
-// Its outside clients that another section may list too.
-size_t CountUnmerged(const pb::Map& section);
 // The sections' summaries add up to the map's, unless the sum has `unmerged`.
 pb::ClusterStatus::MapSummary SummarizeSection(const pb::Map& section);
 // Adds in the summary of a part of the map, which has other callers. Leaves the version, time and services.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "proto/map.pb.h"
 
 namespace ripplemap {
@@ -13,5 +15,11 @@ inline bool IsOutsideClient(const pb::Unexplained& entry) {
 // service got its name or its port are in another section, and often in another shard. It writes to no
 // entry that it has seen before.
 void TidyEntries(pb::Map& map);
+
+// A row stays in the section of the name under which it was recorded, and is listed under today's. Its shard
+// may never hear that the call goes on under that name. This tells whether an entry is of such a row.
+bool IsStray(const pb::Unexplained& entry, const pb::Map& section);
+// For a whole map, with its sections' strays. It drops those whose call an edge or another entry has too.
+void DropRepeatedStrays(const absl::flat_hash_set<const pb::Unexplained*>& strays, pb::Map& map);
 
 }  // namespace ripplemap

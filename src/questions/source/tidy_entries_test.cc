@@ -25,6 +25,34 @@ TEST(TidyEntries, AnOutsideClientOfARenamedServiceHasOneEntryWithTodaysRate) {
   EXPECT_EQ(rates, (std::vector<double>{5, 1, 2}));
 }
 
+TEST(Strays, GoOnceTheirCallIsListedOrProvedUnderTheNewName) {
+  const auto add = [](pb::Map& map, const char* from, const char* to) {
+    pb::Unexplained& entry = *map.add_unexplained();
+    entry.set_host("app");
+    entry.set_from(from);
+    entry.set_to(to);
+  };
+  pb::Map map;
+  (*map.mutable_requests_per_s())["web"] = 0;
+  for (const char* to : {"seen", "proved", "nightly"}) add(map, "shop", to);
+  add(map, "", "shop");
+  absl::flat_hash_set<const pb::Unexplained*> strays;
+  for (const pb::Unexplained& entry : map.unexplained()) {
+    if (IsStray(entry, map)) strays.insert(&entry);
+  }
+  (*map.mutable_requests_per_s())["shop"] = 1;
+  add(map, "shop", "seen");
+  add(map, "", "shop");
+  pb::Edge& edge = *map.add_edges();
+  edge.set_from("shop");
+  edge.set_to("proved");
+  edge.set_kind("calls");
+  DropRepeatedStrays(strays, map);
+  std::vector<std::string> servers;
+  for (const pb::Unexplained& entry : map.unexplained()) servers.push_back(entry.to());
+  EXPECT_EQ(servers, (std::vector<std::string>{"nightly", "seen", "shop"}));
+}
+
 TEST(TidyEntries, AnOldVersionsOneWaySenderIsInDoubt) {
   pb::Map map;
   Add(map, "11.0.0.1", "udp-one-way", 0);

@@ -211,6 +211,11 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
       remove_on(kWithdrawn, key);
       continue;
     }
+    // Its calls are listed under the new name, where they are proved again.
+    if (sources.heirs.IsRenamed(FromOf(key)) || sources.heirs.IsRenamed(ToOf(key))) {
+      remove_on(kRetired, key);
+      continue;
+    }
     if (std::exchange(call, WithKind(key, ClaimKind::kCalls)) != WithKind(key, ClaimKind::kCalls)) {
       sighting = review.CallsOf(FromOf(key), ToOf(key));
       const Claim& called = claims.all().at(*call);

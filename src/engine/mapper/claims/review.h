@@ -5,6 +5,7 @@
 #include "engine/mapper/claims/claims.h"
 #include "engine/mapper/claims/identities.h"
 #include "engine/mapper/claims/ledger.h"
+#include "engine/mapper/seen/heirs.h"
 #include "engine/mapper/seen/inventory.h"
 #include "engine/mapper/seen/stays.h"
 #include "proto/plan.pb.h"
@@ -13,6 +14,7 @@ namespace ripplemap {
 
 struct ReviewSources {
   const Catalog& catalog;
+  const Heirs& heirs;
   const pb::Policy& policy;
   const Inventory& inventory;
   Stays& stays;

@@ -291,7 +291,9 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
       std::clamp<Micros>(sources.now - reviewed_.value_or(sources.now), 0, kLongestBetweenReviews);
   for (const auto& [key, claim] : claims_.all()) {
     if (claim.has_removal()) continue;
-    if (catalog.service(FromOf(key)).retired() || catalog.service(ToOf(key)).retired()) {
+    if (sources.heirs.IsRenamed(FromOf(key)) || sources.heirs.IsRenamed(ToOf(key))) {
+      Remove(key, RemovalOn(kRetired, key, claim.last_seen(), sources), records);
+    } else if (catalog.service(FromOf(key)).retired() || catalog.service(ToOf(key)).retired()) {
       claims_.Review(key, claim.last_seen(), true, sources.now);
       if (sources.now - claim.last_seen() >= kDay)
         Remove(key, RemovalOn(kRetired, key, claim.last_seen(), sources), records);

@@ -11,6 +11,7 @@
 #include "engine/mapper/gains/dependent.h"
 #include "engine/mapper/gains/gain_flow.h"
 #include "engine/mapper/mapper.h"
+#include "engine/mapper/seen/heirs.h"
 #include "engine/mapper/seen/inventory.h"
 
 namespace ripplemap {
@@ -21,6 +22,7 @@ class Dependencies {
  public:
   struct Sources {
     const Catalog& catalog;
+    const Heirs& heirs;
     const Inventory& inventory;
     const Identities& identities;
     Micros now = 0;

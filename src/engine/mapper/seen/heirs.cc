@@ -73,7 +73,7 @@ Heirs::Services Heirs::Find(ServiceId service, const Destination& socket, HostId
   const auto add = [&](ServiceId heir) {
     if (heir != kNoService && std::ranges::count(heirs, heir) == 0) heirs.push_back(heir);
   };
-  if (!catalog_->service(service).retired()) add(PresentNameOf(*catalog_, service));
+  if (!catalog_->service(service).retired()) add(InRenamedCluster(PresentNameOf(*catalog_, service)));
   if (socket.address == Address()) {
     for (const HostId host : HostsOf(service))
       add(catalog_->FindService(host, {catalog_->OwnAddresses(host).front(), socket.port, socket.udp}));
@@ -91,6 +91,10 @@ ServiceId Heirs::InRenamedCluster(ServiceId service) const {
   if (!renamed_) renamed_ = FindRenamed(*catalog_);
   const auto found = renamed_->find(service);
   return found == renamed_->end() ? service : found->second;
+}
+
+bool Heirs::IsRenamed(ServiceId service) const {
+  return InRenamedCluster(PresentNameOf(*catalog_, service)) != service;
 }
 
 Heirs::Services Heirs::OfCalls(ServiceId service, const Destination& socket, HostId seen_on) const {

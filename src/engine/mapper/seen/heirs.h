@@ -32,6 +32,8 @@ class Heirs {
   // The name that a workload has since its Kubernetes cluster was renamed. Any other service, and kNoService,
   // comes back as it is.
   ServiceId InRenamedCluster(ServiceId service) const;
+  // Whether all that ran under its name now runs under another.
+  bool IsRenamed(ServiceId service) const;
 
  private:
   // Where the service runs, or last ran.

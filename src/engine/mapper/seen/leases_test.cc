@@ -61,6 +61,8 @@ TEST_F(Moving, AnEdgeStaysFreshAndExplainsTheCallsFromItsOldHost) {
 }
 
 TEST_F(Moving, ARenamedClustersCallsFollowItsWorkloads) {
+  flows_[kApp].push_back(CallsBy({kFront}, kSide));
+  Prove();
   Pass(2 * kMinute);
   const auto from = [](const char* name) {
     return Contains(testing::Property(&pb::Unexplained::from, name));
@@ -78,8 +80,11 @@ TEST_F(Moving, ARenamedClustersCallsFollowItsWorkloads) {
   Tell(east);
   Pass(2 * kMinute);
   EXPECT_THAT(map_.unexplained(), from("front")) << "a cluster is still watched under that name";
+  EXPECT_THAT(Edges(), Contains("front calls store"));
   Tell(east, "it has yet to tell this leader what it has");
-  Pass(2 * kMinute);
+  Pass(3 * kMinute);
+  EXPECT_THAT(Edges(), IsEmpty());
+  EXPECT_EQ(map_.unexplained_size(), 2);
   EXPECT_THAT(map_.unexplained(), from("east/front"));
   EXPECT_THAT(map_.unexplained(), testing::Not(from("front")));
 }
@@ -300,6 +305,8 @@ TEST_F(Adopted, OrListedLateByItsPortItTakesOnlyTheCallsThatItRepeats) {
 TEST_F(Adopted, AndThenRenamedItsCallsTakeTheNewName) {
   Adopt(R"(container: "web")");
   CallersAfter({CallsBy({kFront}, kStore)});
+  Prove();
+  ASSERT_THAT(Edges(), Contains("front calls store"));
   const auto shop = static_cast<ServiceId>(catalog_->service_count());
   Amend([](pb::Catalog& data) {
     *data.add_services() = FromText<pb::Catalog::Service>(
@@ -308,6 +315,7 @@ TEST_F(Adopted, AndThenRenamedItsCallsTakeTheNewName) {
   });
   MoveTo(kNoHost);
   EXPECT_THAT(CallersAfter({}), ElementsAre("shop [shop]"));
+  EXPECT_THAT(Edges(), IsEmpty()) << "no edge keeps the old name";
   EXPECT_THAT(CallersAfter({CallsBy({shop}, kStore)}), ElementsAre("shop [shop]"));
   flows_[kData] = {CallsBy({kStore}, kFront)};  // as from a detector that is behind
   Pass(kMinute);
