@@ -216,20 +216,27 @@ void ListUnlistedServers(const MapSources& sources, HostId host, pb::Map& map) {
   });
 }
 
-bool OnlyPushes(const MapSources& sources, ServiceId service) {
-  pb::Lead lead = pb::CLIENT_LEADS;
-  for (const HostId host : sources.catalog.HostsOf(service)) {
-    sources.inventory.host(host).ForEachFlow(Side::kRequests, service, [&](const FlowKey&, const auto& flow) {
-      lead = std::max(lead, flow.leads.lead());
+// A relay at one instance is enough. That there is none must show at all of them.
+pb::Serving ServingOf(const MapSources& sources, ServiceId service) {
+  // A busier server has no long silences, whatever it does.
+  constexpr double kMostRequestsPerSecond = 400;
+  const std::span<const HostId> hosts = sources.catalog.HostsOf(service);
+  pb::Serving serving = pb::SERVING_UNKNOWN;
+  bool shown = sources.inventory.IsWatched(hosts, sources.now);
+  for (const HostId id : hosts) {
+    const HostTraffic& host = sources.inventory.host(id);
+    shown &= host.CountsAll() && host.RequestsPerSecondTo(service) < kMostRequestsPerSecond;
+    host.ForEachFlow(Side::kRequests, service, [&](const FlowKey&, const HostTraffic::Flow& flow) {
+      serving = std::max(serving, flow.leads.serving());
     });
   }
-  return lead == pb::PASSED_ON && sources.inventory.IsWatched(sources.catalog.HostsOf(service), sources.now);
+  return shown || serving != pb::ALONE ? serving : pb::SERVING_UNKNOWN;
 }
 
 void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
   if (sources.catalog.service(service).retired()) return;
   const std::string& name = sources.catalog.service(service).name();
-  if (OnlyPushes(sources, service)) (*map.mutable_serving())[name] = pb::RELAYS;
+  if (const pb::Serving serving = ServingOf(sources, service)) (*map.mutable_serving())[name] = serving;
   const RateSum requests = RequestsTo(sources, service);
   (*map.mutable_requests_per_s())[name] = Rounded(requests.per_s());
   if (const auto range = requests.range()) (*map.mutable_request_ranges())[name] = *range;

@@ -33,7 +33,24 @@ TEST_F(Drawing, AStallMarksAPoolOnlyWhileItLasts) {
   PassLed(2 * kMinute, 0, 12);
   EXPECT_EQ(map_.unexplained(0).lead(), pb::SERVER_LEADS);
   PassLed(2 * kMinute, 12, 0);
+  EXPECT_EQ(map_.unexplained(0).lead(), pb::UNSHOWN);
+  PassLed(3 * kHour, 12, 0);
   EXPECT_FALSE(map_.unexplained(0).has_lead());
+}
+
+TEST_F(Drawing, AServerAnswersAloneOnlyIfItsRecordsWouldShowARelay) {
+  flows_[kData] = {RequestsTo(kStore)};
+  flows_[kData][0].mutable_leads()->set_client(12);
+  Pass(kHour);
+  EXPECT_EQ(map_.serving().at("store"), pb::ALONE);
+  flows_[kData][0].set_requests(60'000);
+  Pass(2 * kHour);
+  EXPECT_FALSE(map_.serving().contains("store")) << "it is too busy to tell";
+  flows_[kData][0].mutable_leads()->set_server(1);
+  Pass(2 * kMinute);
+  Restart();
+  Pass(2 * kHour);
+  EXPECT_EQ(map_.serving().at("store"), pb::RELAYS);
 }
 
 TEST_F(Drawing, AServerOnlyPushesUntilSomebodyIsSeenToWait) {
@@ -43,7 +60,7 @@ TEST_F(Drawing, AServerOnlyPushesUntilSomebodyIsSeenToWait) {
   EXPECT_EQ(map_.serving().at("store"), pb::RELAYS);
   leads.set_server(12);
   Pass(2 * kMinute);
-  EXPECT_THAT(map_.serving(), testing::IsEmpty());
+  EXPECT_EQ(map_.serving().at("store"), pb::WAITS);
 }
 
 TEST_F(Drawing, AnOwnerlessConnectionIsNoPoolOnceItHasEnded) {

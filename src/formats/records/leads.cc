@@ -1,101 +1,27 @@
 #include "formats/records/leads.h"
 
 #include <algorithm>
-#include <optional>
 
 namespace ripplemap {
 namespace {
 
-// These two are choices, and journal/connections-that-lead-back.md has what real programs gave. A server lets
-// a waiting client go this soon after the response that it needed, and does so for one summons in this many.
-constexpr Offset kRelease = 5 * kMillisecond;
-constexpr size_t kOneSummonsIn = 3;
-// So are these: how many of a server's messages must be unprompted, and how much of its time a client may
-// rest.
-constexpr int kOneUnpromptedIn = 100;
+// These are choices, and journal/connections-that-lead-back.md has what real programs gave. A client that is
+// led rests for this little of its time, or responds in this little of the silence.
 constexpr int kOneRestIn = 10;
+constexpr int kOneResponseIn = 10;
 
-ptrdiff_t CountUntil(const std::vector<Message>& messages, Offset time) {
-  return std::ranges::upper_bound(messages, time, {}, &Message::at) - messages.begin();
+Offset MeanGap(const ChannelRecord& calls) {
+  return static_cast<Offset>(calls.recorded_until / (1 + calls.requests.size() + calls.replies.size()));
 }
 
-Offset MeanGap(const ChannelRecord& calls, Offset time) {
-  return static_cast<Offset>(time / (1 + CountUntil(calls.requests, time) + CountUntil(calls.replies, time)));
-}
-
-}  // namespace
-
-Leads::Leads(const HostOwners& owners, std::span<const Batch> batches) : owners_(owners), batches_(batches) {
-  for (const Batch& batch : batches) {
-    for (const FlowRecord& flow : batch.flows) new_ports_[flow.ends.client_port] = true;
-  }
-}
-
-// An older connection's first silence is taken to begin with the span. A new one's greeting ends none.
-void Leads::FindWaits(const ChannelRecord& record, std::vector<Wait>& waits) {
-  last_message_.erase(last_message_.begin(), last_message_.end());
-  auto request = record.requests.begin();
-  for (const Message& reply : record.replies) {
-    for (; request != record.requests.end() && request->at <= reply.at; ++request)
-      last_message_[request->connection] = request->at;
-    const Offset first = new_ports_[reply.connection] ? reply.at : 0;
-    waits.push_back(
-        {std::exchange(last_message_.try_emplace(reply.connection, first).first->second, reply.at),
-         reply.at});
-  }
-}
-
-const Leads::Served& Leads::ServedBy(uint32_t owner) {
-  const auto [entry, added] = served_.try_emplace(owner);
-  Served& served = entry->second;
-  if (!added) return served;
-  for (size_t batch = 0; batch < batches_.size(); ++batch) {
-    for (const ChannelRecord& record : batches_[batch].channels) {
-      if (!record.inbound || record.replies.empty() || owners_.Find(batch, record.owner) != owner) continue;
-      FindWaits(record, served.waits);
-      served.recorded_until = std::min(served.recorded_until, record.recorded_until);
-    }
-  }
-  std::ranges::sort(served.waits, {}, &Wait::end);
-  served.earliest_begins.resize(served.waits.size());
-  Offset earliest = kWholeSpan;
-  for (size_t i = served.waits.size(); i-- > 0;)
-    served.earliest_begins[i] = earliest = std::min(earliest, served.waits[i].begin);
-  return served;
-}
-
-// A proxy's wait for a push begins a little before its client's, so the second half is enough.
-bool Leads::Served::Covers(Wait wait) const {
-  const auto later = std::ranges::lower_bound(waits, wait.end, {}, &Wait::end);
-  return later != waits.end() && earliest_begins[later - waits.begin()] <= wait.middle();
-}
-
-// The request that set off the summons came late in the silence before that.
-bool Leads::Served::AreReleased(Wait summons, Offset response) const {
-  return std::any_of(
-      std::ranges::upper_bound(waits, response, {}, &Wait::end),
-      std::ranges::upper_bound(waits, response + kRelease, {}, &Wait::end),
-      [summons](Wait wait) { return wait.begin >= summons.middle() && wait.begin < summons.end; });
-}
-
-// Each message of the client's is taken for a response to the last summons.
-bool Leads::KeepsOthersWaiting(const ChannelRecord& calls, const Served& served) const {
-  size_t judged = 0;
-  size_t awaited = 0;
-  for (auto summons = summonses_.begin(); summons != summonses_.end() && summons->end < served.recorded_until;
-       ++summons) {
-    const Offset until = summons + 1 == summonses_.end() ? 2 * summons->end - summons->begin : summons[1].end;
-    ++judged;
-    awaited +=
-        std::any_of(std::ranges::upper_bound(calls.requests, summons->end, {}, &Message::at),
-                    std::ranges::upper_bound(calls.requests, until, {}, &Message::at),
-                    [&](const Message& response) { return served.AreReleased(*summons, response.at); });
-  }
-  return kOneSummonsIn * awaited >= judged;
+// How soon the client's next message follows, if one does.
+std::optional<Offset> ResponseTo(const Silence& silence, const ChannelRecord& calls) {
+  const auto next = std::ranges::upper_bound(calls.requests, silence.end, {}, &Message::at);
+  return next == calls.requests.end() ? std::nullopt : std::optional(next->at - silence.end);
 }
 
 // A client rests from a server's message, or from the start of the span, until its own next message.
-bool Leads::NeverRests(const ChannelRecord& calls, Offset until) {
+bool NeverRests(const ChannelRecord& calls, Offset until) {
   absl::flat_hash_map<uint16_t, std::optional<Offset>> resting_since;
   Micros rest = 0;
   auto reply = calls.replies.begin();
@@ -116,46 +42,91 @@ bool Leads::NeverRests(const ChannelRecord& calls, Offset until) {
   return kOneRestIn * rest < std::ssize(resting_since) * until;
 }
 
-bool Leads::FillHalfOf(Offset time) const {
-  Micros sum = 0;
-  for (const Wait wait : summonses_) sum += wait.end <= time ? wait.length() : 0;
-  return 2 * sum > time;
+}  // namespace
+
+Leads::Leads(const HostOwners& owners, std::span<const Batch> batches) : owners_(owners), batches_(batches) {
+  const auto note = [this](const auto& ends, Direction direction) {
+    ForEachEnd(direction, [&](bool inbound) { opened_.insert(PathOf(ends, false, inbound)); });
+  };
+  for (const Batch& batch : batches) {
+    for (const FlowRecord& flow : batch.flows) note(flow.ends, flow.direction);
+    for (const CensusRecord& flows : batch.counted_flows) note(flows, flows.direction);
+  }
 }
 
-// A client's other messages cut the silences short. But an answer comes early in one, and a push anywhere.
-bool Leads::ComeUnprompted(const ChannelRecord& calls, Offset time) const {
-  const Offset gap = MeanGap(calls, time);
-  const auto unprompted =
-      std::ranges::count_if(summonses_, [&](Wait wait) { return wait.end <= time && wait.length() >= gap; });
-  return unprompted > 1 && kOneUnpromptedIn * unprompted >= CountUntil(calls.replies, time);
+std::vector<Silence> Leads::SilencesOf(const ChannelRecord& record) const {
+  return FindSilences(record, opened_.contains(PathOf(record, record.udp, record.inbound)));
+}
+
+Leads::Party& Leads::PartyOf(uint32_t owner) {
+  const auto [entry, added] = parties_.try_emplace(owner);
+  Party& party = entry->second;
+  for (size_t batch = 0; added && batch < batches_.size(); ++batch) {
+    for (const ChannelRecord& record : batches_[batch].channels) {
+      if (owners_.Find(batch, record.owner) != owner) continue;
+      if (!record.inbound) {
+        party.calls.push_back(&record);
+      } else if (!record.requests.empty() || !record.replies.empty()) {
+        party.clients.push_back({&record, SilencesOf(record)});
+        party.recorded_until = std::min(party.recorded_until, record.recorded_until);
+      }
+    }
+  }
+  return party;
+}
+
+// A proxy's wait for a push begins a little before its client's, so the second half is enough. A party whose
+// records are thinned is so busy that it always has a client waiting.
+bool Leads::Party::Covers(const Silence& silence) {
+  if (silence.end >= recorded_until) return true;
+  if (waits.empty()) {
+    for (const Requests& client : clients) {
+      for (const Silence& wait : client.silences) waits.emplace_back(wait.end, wait.since);
+    }
+    std::ranges::sort(waits);
+    for (size_t i = waits.size(); i-- > 1;)
+      waits[i - 1].second = std::min(waits[i - 1].second, waits[i].second);
+  }
+  const auto later = std::ranges::lower_bound(waits, silence.end, {}, &std::pair<Offset, Offset>::first);
+  return later != waits.end() && later->second <= (silence.since + silence.end) / 2;
+}
+
+Lead Leads::OfClient(const ChannelRecord& calls, uint32_t owner) {
+  if (calls.replies.empty()) return Lead::kUntimed;
+  const Offset gap = MeanGap(calls);
+  Micros waited = 0;
+  Micros waited_alone = 0;
+  Lead lead = Lead::kClient;
+  for (const Silence& silence : SilencesOf(calls)) {
+    // It may have begun long before the span.
+    const auto is_long = [&](Offset length) {
+      return length >= kLongSilence && (length >= gap || silence.begin == 0);
+    };
+    const std::optional<Offset> response = ResponseTo(silence, calls);
+    // The response to a push may come in a later span.
+    if (response ? *response >= silence.unanswered() : silence.asked || silence.streamed) continue;
+    const Offset wait = response && *response < silence.length() ? silence.length() : 0;
+    const bool jumps = is_long(wait) && kOneResponseIn * Micros{response.value_or(0)} < wait;
+    waited += wait;
+    if (Party& client = PartyOf(owner); client.Covers(silence)) {
+      if (jumps) lead = std::max(lead, Lead::kPassedOn);
+      continue;
+    }
+    waited_alone += wait;
+    if (is_long(silence.unanswered())) lead = std::max(lead, jumps ? Lead::kServer : Lead::kUnshown);
+  }
+  if (2 * waited <= calls.recorded_until) return lead;
+  // A pool's connections rest between requests, but a standby's never do, whatever its own clients wait for.
+  const bool is_led = 2 * waited_alone > std::min(calls.recorded_until, PartyOf(owner).recorded_until) ||
+                      NeverRests(calls, calls.recorded_until);
+  return std::max(lead, is_led ? Lead::kServer : Lead::kPassedOn);
 }
 
 Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
-  if (calls.replies.empty()) return Lead::kUntimed;
-  const Offset until = calls.recorded_until;
-  summonses_.clear();
-  FindWaits(calls, summonses_);
-  std::erase_if(summonses_, [&](Wait wait) {
-    const auto next = std::ranges::upper_bound(calls.requests, wait.end, {}, &Message::at);
-    return next == calls.requests.end() || next->at - wait.end >= wait.length();
-  });
-  const auto lead_until = [&](Offset time) { return FillHalfOf(time) || ComeUnprompted(calls, time); };
-  // A rare summons may come early in each span, and so end a silence that began in an earlier one.
-  const Offset first = calls.replies[0].at;
-  const bool speaks_first = !calls.requests.empty() && calls.requests[0].at > first &&
-                            kOneRestIn * (calls.requests[0].at - first) < first && !summonses_.empty() &&
-                            summonses_[0].begin == 0;
-  const bool always_waits = (speaks_first || FillHalfOf(until)) && NeverRests(calls, until);
-  if (!always_waits && !lead_until(until)) return Lead::kClient;
-  if (!calls.inbound && always_waits) return Lead::kServer;
-  const Served& served = ServedBy(owner);
-  if (calls.inbound) {
-    // The short ones may be answers that the client followed by chance.
-    std::erase_if(summonses_, [gap = MeanGap(calls, until)](Wait wait) { return wait.length() < gap; });
-    return KeepsOthersWaiting(calls, served) ? Lead::kServer : Lead::kPassedOn;
-  }
-  std::erase_if(summonses_, [&](Wait wait) { return served.Covers(wait); });
-  return lead_until(std::min(until, served.recorded_until)) ? Lead::kServer : Lead::kPassedOn;
+  if (!calls.inbound) return OfClient(calls, owner);
+  Party& server = PartyOf(owner);
+  if (!server.as_server) server.as_server = FindRelays(server.clients, server.calls);
+  return *server.as_server;
 }
 
 }  // namespace ripplemap

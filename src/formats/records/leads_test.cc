@@ -26,10 +26,20 @@ class Turns : public testing::Test {
     messages.insert(std::ranges::upper_bound(messages, at, {}, &Message::at),
                     {.at = at, .connection = connection});
   }
+  // Both records are then of s0's clients: `served_` of one that asks, and `calls_` of one that may be
+  // needed.
+  void Serve() {
+    calls_ = served_ = {
+        .client = At("10.0.0.3"), .server = At("10.0.0.1"), .server_port = 8000, .inbound = true, .owner = 1};
+    calls_.client = At("10.0.0.4");
+  }
+  static void Ask(ChannelRecord& record, Offset at, Offset wait, uint16_t connection = 1) {
+    Add(record.requests, at, connection);
+    Add(record.replies, at + wait, connection);
+  }
   Lead Find(bool inbound = false) {
     calls_.request_count = calls_.requests.size();
     Batch batch = WithOwners({{.command = "s0", .listeners = {{.port = 8000}}}}, {calls_, served_});
-    batch.flows = flows_;
     const HostSpan span = Resolve({batch});
     if (inbound) return std::ranges::max(span.channels.at(0).uses, {}, &Channel::Use::lead).lead;
     const auto calls = std::ranges::find(span.channels, false, &Channel::inbound);
@@ -38,7 +48,6 @@ class Turns : public testing::Test {
   }
 
   std::mt19937 random_{1};
-  std::vector<FlowRecord> flows_;
   ChannelRecord calls_ = Call("10.0.0.2", 8001, 1);
   ChannelRecord served_ = Request("10.0.0.1", 8000, 1);
 };
@@ -124,22 +133,73 @@ TEST_F(Turns, ASubscriberThatNeverSpeaksCanKeepNobodyWaiting) {
   EXPECT_EQ(Find(), Lead::kClient);
 }
 
+// A detector gets no list of new connections, so their first requests must tell.
 TEST_F(Turns, AGreetingOnANewConnectionIsNoSummons) {
+  uint16_t port = 40000;
   Every(100'000, [&](Offset at) {
-    const auto port = static_cast<uint16_t>(40000 + flows_.size());
-    flows_.push_back({.ends = {calls_.client, calls_.server, port, 8001}, .start = SpanStart(kSpan) + at});
-    Add(calls_.replies, at + 200, port);
-    Add(calls_.requests, at + 300, port);
-    Add(calls_.replies, at + 900, port);
+    Add(calls_.replies, at + 200, ++port);
+    Ask(calls_, at + 300, 600, port);
   });
+  for (Message& request : calls_.requests) request.turn = TurnKind::kOpening;
   EXPECT_EQ(Find(), Lead::kClient);
+}
+
+TEST_F(Turns, OnePushToAClientThatOftenSpeaksLeavesTheLeadOpenAndTheServerShowsTheWait) {
+  const auto respond = [&] {
+    for (Offset at = 0; at < kWholeSpan; at += 2'000) Add(calls_.requests, at);
+    Add(calls_.replies, 3'000'500);
+    Add(calls_.requests, 3'000'800);
+  };
+  respond();
+  EXPECT_EQ(Find(), Lead::kUnshown);
+  Serve();
+  respond();
+  Ask(served_, 3'000'400, 500);
+  EXPECT_EQ(Find(/*inbound=*/true), Lead::kServer);
+}
+
+TEST_F(Turns, SoDoesAPushWhoseResponseComesInALaterSpan) {
+  Add(calls_.replies, 300'000);
+  EXPECT_EQ(Find(), Lead::kUnshown);
+}
+
+TEST_F(Turns, ADispatcherRelaysWhatAPollingWorkerBringsAndASlowServerDoesNot) {
+  for (const bool waits : {true, false}) {
+    Serve();
+    for (Offset at = 0; at < kWholeSpan; at += 50'000) Ask(calls_, at, 200);
+    for (Offset at = 510'000; at < kWholeSpan - kSecond; at += kSecond) {
+      Ask(calls_, at + 43'000, 200);
+      Ask(served_, at, waits ? 43'150 : 30'000);
+    }
+    EXPECT_EQ(Find(/*inbound=*/true), waits ? Lead::kPassedOn : Lead::kClient);
+  }
+}
+
+TEST_F(Turns, AClientThatPostsAJobAndOnlyThenWaitsIsKeptWaiting) {
+  Serve();
+  Every(10'000, [&](Offset at) { Ask(calls_, at, 50, 2); });
+  for (Offset at = 500'000; at < kWholeSpan - kSecond; at += kSecond) {
+    Ask(served_, at, 50);
+    Add(calls_.replies, at + 60);
+    Ask(served_, at + 200, 3'000);
+    Ask(calls_, at + 3'150, 40);
+    Add(calls_.requests, at + 3'400);
+  }
+  EXPECT_EQ(Find(/*inbound=*/true), Lead::kServer);
+}
+
+TEST_F(Turns, AStreamToASubscriberThatNeverSpeaksIsNoRelay) {
+  Serve();
+  Every(100'000, [&](Offset at) {
+    Add(served_.requests, at);
+    Add(calls_.replies, at + 100);
+  });
+  EXPECT_EQ(Find(/*inbound=*/true), Lead::kUntimed);
 }
 
 TEST_F(Turns, APrimaryKeepsOthersWaitingOnlyIfItsAnswersFollowTheStandbys) {
   for (const bool synchronous : {true, false}) {
-    calls_ = served_ = {
-        .client = At("10.0.0.3"), .server = At("10.0.0.1"), .server_port = 8000, .inbound = true, .owner = 1};
-    calls_.client = At("10.0.0.4");
+    Serve();
     Every(50'000, [&](Offset at) {
       Add(served_.requests, at, at);
       Add(calls_.replies, at + 200);

@@ -142,6 +142,22 @@ TEST_F(Rules, AreInDoubtWhileAServerMayWaitForItsClient) {
   }
 }
 
+TEST_F(Rules, AreKeptOnlyIfOneEndShowsThatTheServerDoesNotNeedItsClient) {
+  AddEdge(map_, "web", "auth");
+  pb::Unexplained& dialed = On("db1", "", AddSeen(map_, "ledger", "auth"));
+  const auto verdict = [&](pb::Lead lead, pb::Serving serving) {
+    dialed.set_lead(lead);
+    (*map_.mutable_serving())["auth"] = serving;
+    return Verdict(kWebOnLedger);
+  };
+  EXPECT_EQ(verdict(pb::UNSHOWN, pb::SERVING_UNKNOWN), kInDoubt);
+  EXPECT_EQ(verdict(pb::UNSHOWN, pb::ALONE), kKept);
+  EXPECT_EQ(verdict(pb::UNTIMED, pb::ALONE), kKept);
+  EXPECT_EQ(verdict(pb::PASSED_ON, pb::SERVING_UNKNOWN), kKept);
+  EXPECT_EQ(verdict(pb::CLIENT_LEADS, pb::RELAYS), kInDoubt) << "it may poll";
+  EXPECT_EQ(verdict(pb::SERVER_LEADS, pb::ALONE), kInDoubt) << "the two ends disagree";
+}
+
 TEST_F(Rules, AreBrokenByASharedProcessOnlyIfAllInItAreForbidden) {
   pb::Unexplained& call = On("sec1", "java", AddSeen(map_, "", "ledger"));
   call.add_candidates("auth");

@@ -30,9 +30,11 @@ ServiceSet FindUnseen(const Graph& graph) {
 
 // A server that waits for its only client delays nobody else's requests.
 bool HasSeveralClients(const Graph& graph, ServiceId id) {
-  return graph.Callers(id).size() +
-             std::ranges::count(graph.UnexplainedInto(id), false, &Channel::IsKnownCall) >
-         1;
+  size_t clients = graph.Callers(id).size();
+  for (const Channel* channel : graph.UnexplainedInto(id)) {
+    if ((clients += !channel->IsKnownCall()) > 1) break;
+  }
+  return clients > 1;
 }
 
 }  // namespace
@@ -194,46 +196,71 @@ uint32_t SuspectPaths::AddLink(Link link) {
   return place;
 }
 
-// A wait that is only passed on leads back if the one that it serves does, as when a worker polls through a
-// proxy.
+// A server's agent times nothing on a Unix socket, so a client there may wait unseen.
+std::vector<pb::Serving> SuspectPaths::FindServing() const {
+  std::vector<pb::Serving> serving(graph_.size());
+  for (const auto& [name, shown] : graph_.map().serving()) {
+    if (const ServiceId id = graph_.Find(name); id != kNoService) serving[id] = shown;
+  }
+  for (const Channel& channel : graph_.unexplained()) {
+    if (channel.traffic->transport() == kUnix && channel.to != kNoService && serving[channel.to] == pb::ALONE)
+      serving[channel.to] = pb::SERVING_UNKNOWN;
+  }
+  return serving;
+}
+
+// A way back is open unless its client is shown to lead at a server that isn't seen to relay, or its server
+// is shown to answer alone. It makes suspects if its client is led, and the server isn't seen to keep nobody
+// waiting. A wait that is passed on counts as the one that it serves, as when a worker polls through a proxy.
 void SuspectPaths::AddWaysBack() {
-  absl::flat_hash_set<Party> only_push;
-  for (const auto& [name, serving] : graph_.map().serving()) only_push.insert(graph_.Find(name));
+  const std::vector<pb::Serving> serving = FindServing();
   // The waits of these may be for requests of their own, whose times are unknown.
   absl::flat_hash_set<Party> serve_untimed;
   for (const Channel& channel : graph_.unexplained()) {
     if (channel.traffic->lead() == pb::UNTIMED && channel.traffic->transport() == kUnix)
       serve_untimed.insert(channel.to);
   }
-  std::vector<Link> ways;
+  std::vector<Link> led;
   absl::flat_hash_map<Party, std::vector<Link>> passed_on;  // by client
   const auto add = [&](pb::Lead lead, Link link) {
+    const bool is_service = link.servers.size() == 1 && link.servers[0] < graph_.size();
+    const pb::Serving shown = is_service ? serving[link.servers[0]] : pb::SERVING_UNKNOWN;
     link.back = true;
-    link.unshown = lead == pb::UNTIMED || (link.servers.size() == 1 && only_push.contains(link.servers[0]));
+    link.unshown = shown == pb::ALONE || shown == pb::RELAYS;
     ForEachAtEnd(link, /*waiting=*/false,
                  [&](Party client) { link.unshown |= serve_untimed.contains(client); });
-    if (lead == pb::PASSED_ON) {
+    if (lead == pb::SERVER_LEADS) return led.push_back(std::move(link));
+    if (lead == pb::PASSED_ON || lead == pb::UNSHOWN)
       ForEachAtEnd(link, /*waiting=*/false, [&](Party client) { passed_on[client].push_back(link); });
-    } else if (lead != pb::UNTIMED || HasSeveralClients(graph_, link.servers[0])) {
-      ways.push_back(std::move(link));
-    }
+    const bool client_leads = lead == pb::CLIENT_LEADS || lead == pb::PASSED_ON;
+    if (shown == pb::ALONE || (shown == pb::SERVING_UNKNOWN && client_leads)) return;
+    if (is_service ? !HasSeveralClients(graph_, link.servers[0]) : lead == pb::UNTIMED) return;
+    link.unshown = true;
+    AddLink(std::move(link));
   };
   for (const pb::Edge& edge : graph_.map().edges()) {
-    if (edge.lead() != pb::CLIENT_LEADS)
-      add(edge.lead(), {.clients = {graph_.Find(edge.from())}, .servers = {graph_.Find(edge.to())}});
+    const ServiceId to = graph_.Find(edge.to());
+    if (edge.kind() == "calls" && (edge.lead() != pb::CLIENT_LEADS || serving[to] > pb::ALONE))
+      add(edge.lead(), {.clients = {graph_.Find(edge.from())}, .servers = {to}});
   }
   for (const Channel& channel : graph_.unexplained()) {
     const pb::Lead lead = channel.traffic->lead();
-    if (lead != pb::CLIENT_LEADS && (lead != pb::UNTIMED || channel.to != kNoService))
+    if (lead != pb::CLIENT_LEADS || (channel.to != kNoService && serving[channel.to] > pb::ALONE))
       add(lead, {&channel, ClientsOf(channel), ServersOf(channel)});
   }
-  while (!ways.empty()) {
-    Link way = std::move(ways.back());
-    ways.pop_back();
-    for (const Party server : way.unshown ? Parties() : way.servers) {
-      if (auto more = passed_on.extract(server)) std::ranges::move(more.mapped(), std::back_inserter(ways));
+  // Those that make suspects come first, so that a wait that is passed on takes the surest.
+  for (const bool unshown : {false, true}) {
+    for (size_t i = 0; i < led.size(); ++i) {
+      if (led[i].unshown != unshown) continue;
+      for (const Party server : Parties(led[i].servers)) {
+        auto more = passed_on.extract(server);
+        for (Link& way : more ? std::span(more.mapped()) : std::span<Link>()) {
+          way.unshown |= unshown;
+          led.push_back(std::move(way));
+        }
+      }
+      AddLink(led[i]);
     }
-    AddLink(std::move(way));
   }
 }
 

@@ -5,9 +5,9 @@
 //
 // - A call whose caller is in doubt may be that of any service that could have sent it.
 // - A program that is no service may pass on the calls that it takes. It takes those at the ports where it
-// was
-//   seen to answer, and at any port of its machine whose program is unknown.
-// - A server may wait for its client if it leads their connection, as formats/records/leads.h explains.
+//   was seen to answer, and at any port of its machine whose program is unknown.
+// - A server may wait for its client if it leads their connection, as formats/records/leads.h explains. A
+//   rule is in doubt until the records show that it doesn't.
 #pragma once
 
 #include <span>
@@ -80,6 +80,7 @@ class SuspectPaths {
   bool IsLeftOver(const Channel& channel) const;
   size_t PlaceOf(const Channel& channel) const { return &channel - graph_.unexplained().data(); }
   uint32_t AddLink(Link link);
+  std::vector<pb::Serving> FindServing() const;  // by service
   void AddWaysBack();
   template <typename Visit>
   void ForEachAtEnd(const Link& link, bool waiting, const Visit& visit) const;

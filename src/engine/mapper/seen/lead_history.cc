@@ -1,47 +1,56 @@
 #include "engine/mapper/seen/lead_history.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "plumbing/base/time.h"
 
 namespace ripplemap {
-namespace {
-
-// These are choices. journal/connections-that-lead-back.md has the shares that real programs gave.
-constexpr uint32_t kOneOfADaysSpansIn = 10;
-constexpr uint32_t kOneOfTheLatestIn = 2;
-constexpr uint32_t kFewestSpans = 2;
-
-}  // namespace
-
-pb::Lead LeadHistory::Spans::LeadOfOneIn(uint32_t spans) const {
-  const auto suffice = [&](uint64_t count) { return count >= kFewestSpans && count * spans >= all(); };
-  if (suffice(server)) return pb::SERVER_LEADS;
-  return suffice(uint64_t{server} + passed_on) ? pb::PASSED_ON : pb::CLIENT_LEADS;
-}
 
 LeadHistory::Spans LeadHistory::SpansIn(const pb::HostSummary::Leads& stored) {
-  return {stored.client(), stored.passed_on(), stored.server()};
+  return {stored.client(), stored.passed_on(), stored.unshown(), stored.server()};
 }
 
 bool LeadHistory::Add(const pb::HostSummary::Leads& spans) {
   if (SpansIn(spans).all() == 0) return false;
-  const pb::Lead before = lead();
+  const std::pair before(lead(), serving());
   latest_ = SpansIn(spans);
   const uint32_t aging = day_.all() > kDay / kSpanLength ? 2 : 1;
   day_ = {day_.client / aging + latest_.client, day_.passed_on / aging + latest_.passed_on,
-          day_.server / aging + latest_.server};
-  return lead() != before;
+          day_.unshown / aging + latest_.unshown, day_.server / aging + latest_.server};
+  return std::pair(lead(), serving()) != before;
+}
+
+// The shares from here on are choices. journal/connections-that-lead-back.md has what real programs gave.
+bool LeadHistory::IsOften(uint64_t (*count)(const Spans&)) const {
+  constexpr Share kOfDay = {2, 10};
+  constexpr Share kOfLatest = {2, 2};
+  return kOfDay.IsMet(count(day_), day_) || kOfLatest.IsMet(count(latest_), latest_);
 }
 
 pb::Lead LeadHistory::lead() const {
-  return std::max(day_.LeadOfOneIn(kOneOfADaysSpansIn), latest_.LeadOfOneIn(kOneOfTheLatestIn));
+  constexpr Share kUnexplained = {1, 100};
+  if (IsOften([](const Spans& spans) { return spans.server; })) return pb::SERVER_LEADS;
+  if (kUnexplained.IsMet(day_.server + day_.unshown, day_)) return pb::UNSHOWN;
+  return IsOften([](const Spans& spans) { return spans.passed_on; }) ? pb::PASSED_ON : pb::CLIENT_LEADS;
+}
+
+// The less often chance gives a span's result, the fewer such spans it takes.
+pb::Serving LeadHistory::serving() const {
+  constexpr Share kCameBack = {1, 500};
+  constexpr Share kWon = {2, 50};
+  constexpr Share kAhead = {3, 2};
+  if (IsOften([](const Spans& spans) { return spans.server; })) return pb::WAITS;
+  const uint64_t won = day_.server + day_.passed_on;
+  const bool relays =
+      kCameBack.IsMet(day_.server, day_) || kWon.IsMet(won, day_) || kAhead.IsMet(won + day_.unshown, day_);
+  return relays ? pb::RELAYS : pb::ALONE;
 }
 
 void LeadHistory::Store(pb::MapperState::Row& row) const {
   const auto store = [](const Spans& spans, pb::HostSummary::Leads& stored) {
     stored.set_client(spans.client);
     stored.set_passed_on(spans.passed_on);
+    stored.set_unshown(spans.unshown);
     stored.set_server(spans.server);
   };
   if (day_.all() > 0) store(day_, *row.mutable_what()->mutable_leads());
