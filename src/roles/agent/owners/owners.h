@@ -90,6 +90,8 @@ class Owners {
   void Attribute(Event& event);
 
  private:
+  static constexpr Micros kFresh = kSecond / 2;  // how long an owner that was worked out is taken as it is
+
   struct Entry {
     uint32_t id = 0;
     Sender sender{};

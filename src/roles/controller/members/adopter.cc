@@ -10,7 +10,6 @@
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/host_ports.h"
 #include "engine/catalog/lease_book.h"
-#include "plumbing/base/error.h"
 #include "roles/controller/members/host_keys.h"
 #include "roles/controller/sources/adoption.h"
 
@@ -19,7 +18,6 @@ namespace {
 using google::protobuf::util::MessageDifferencer;
 using Rule = AdoptionRules::Rule;
 
-constexpr Micros kWarningPeriod = 15 * kSecond;
 constexpr Micros kTimeToSurvey = 20 * kSecond;  // for a new agent to report the programs that are calling
 constexpr Micros kTimeToBind = kMinute;  // for a survey to show the program of a service that was just listed
 constexpr const char* kGoneSince = "gone_since";
@@ -27,10 +25,6 @@ constexpr const char* kBudgetOf = "budget_of";  // the services whose lower budg
 
 std::string LabelOf(const pb::Workload& workload, const char* key) {
   return workload.labels().contains(key) ? workload.labels().at(key) : "";
-}
-
-bool IsExempt(const pb::Workload& workload) {
-  return workload.has_budget_ppm() && workload.budget_ppm() == 0;
 }
 
 bool SharesASocket(const pb::WorkloadInstance& instance, const pb::Sighted& program) {
@@ -55,19 +49,6 @@ bool AllowsByName(const Rule& rule, const pb::Catalog::Program& place) {
          (rule.port() != 0 || names(rule.unit(), place.unit()) || names(rule.container(), place.container()));
 }
 
-std::string PlaceOf(const pb::Sighted& program) {
-  return fmt::format("{}/{}/{}", program.unit(), program.container(), program.command());
-}
-
-// Whether one of the host's programs with that command is under a limit.
-bool LimitsCommand(const std::string& host, const std::string& command, const HostInstances& known,
-                   const Orders& orders) {
-  return std::ranges::any_of(known, [&](const auto& entry) {
-    return entry.second.traces.commands.contains(command) &&
-           LimitsOn(host, known, orders).contains(entry.first.service);
-  });
-}
-
 // The services of the operator's file that have the program or one of its sockets.
 std::set<ServiceId> ListedAs(const ListedCatalog& listed, HostId host, const pb::Sighted& program) {
   std::set<ServiceId> services;
@@ -86,43 +67,10 @@ std::set<ServiceId> ListedAs(const ListedCatalog& listed, HostId host, const pb:
   return services;
 }
 
-// A stopped container keeps its address, where it will most likely start again, until another is seen there.
-void ClearTakenAddresses(const pb::HostSurvey& survey, const HostInstances& known, HostInstances& found) {
-  const auto is_taken = [&](const ServiceSocket& socket) {
-    return std::ranges::any_of(survey.programs(), [&](const pb::Sighted& program) {
-      return std::ranges::count(program.addresses(), socket.address, Address::Parse) > 0;
-    });
-  };
-  for (const auto& [id, row] : known) {
-    if (!found.contains(id) && std::ranges::any_of(row.container_sockets, is_taken)) found[id] = {};
-  }
-}
-
-bool IsDueToRetire(const pb::Catalog::Host& host, Micros now) {
-  return host.source() == kAgentsSource && host.silent_since_us() != 0 &&
-         now - host.silent_since_us() > Adopter::kRetireAfter;
-}
-
 }  // namespace
 
 bool MayAdoptOn(const pb::Catalog::Host& host, const pb::Catalog& catalog) {
   return HostKeys::HasJoined(host) || (host.source().empty() && !catalog.adopt().empty());
-}
-
-void RetireHost(const std::string& name, pb::Catalog& catalog) {
-  const auto host = std::ranges::find(*catalog.mutable_hosts(), name, &pb::Catalog::Host::name);
-  if (host == catalog.mutable_hosts()->end()) throw Error("the cluster has no host {:?}", name);
-  if (host->retired()) return;
-  if (host->source().empty())
-    throw Error("the catalog's file lists {}; take it out, and run `ripplemap catalog apply --retire`", name);
-  if (host->source() != kAgentsSource)
-    throw Error("{} is a node of {}, and is retired when its Node is deleted", name, host->source());
-  for (const pb::Catalog::Service& service : catalog.services()) {
-    if (!service.retired() && std::ranges::count(service.hosts(), name) > 0)
-      throw Error("the catalog's file has {} on {}; take that out and apply it first", service.name(), name);
-  }
-  host->set_retired(true);
-  host->set_retired_by_command(true);
 }
 
 void SaveInstances(const InstanceTable& found, const pb::Policy& policy, const Catalog& placed,
@@ -357,104 +305,6 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
   SetLeases(host, std::move(wanted), report);
 }
 
-// Its row takes them over from its lease, which is about to end.
-void Adopter::KeepAddresses(const std::string& host, const pb::WorkloadInstance& instance) {
-  const auto known = table_[host].find({instance.workload(), instance.unit(), instance.container()});
-  if (known == table_[host].end()) return;
-  InstanceRow row = known->second;
-  for (const ServiceSocket& socket : known->second.container_sockets) {
-    for (const std::string& text : instance.addresses())
-      row.container_sockets.insert({Address::Parse(text).value_or(Address()), socket.port, socket.protocol});
-  }
-  Remember(host, {{known->first, row}});
-}
-
-void Adopter::Trace(const std::string& name, Host& host, const pb::HostSurvey& survey,
-                    std::span<Naming> namings) {
-  const HostInstances& known = table_[name];
-  const Orders orders = {*rules_, policy_};
-  // A new agent may leave out what still runs, unless it has reported that before.
-  std::set<std::string> unseen;
-  for (const auto& [key, row] : known) {
-    if (!survey.settled() && !host.reported.contains(key.service)) unseen.insert(key.service);
-  }
-  host.reported.clear();
-  const std::set<uint32_t> early = std::exchange(host.early_ports, {});
-  const std::set<std::string> early_places = std::exchange(host.early_places, {});
-  const auto is_early = [&](uint32_t port) { return early.contains(port); };
-  for (Naming& naming : namings) {
-    host.reported.insert(naming.service);
-    naming.stands_apart |= std::ranges::any_of(naming.program.ports(), is_early, &pb::WorkloadPort::port) ||
-                           (naming.program.has_program() && early_places.contains(PlaceOf(naming.program)));
-  }
-  for (const pb::Sighted& newcomer : survey.newcomers()) {
-    const bool is_free = !LimitsCommand(name, newcomer.command(), known, orders);
-    if (is_free || std::ranges::any_of(newcomer.own_ports(), is_early))
-      host.early_ports.insert(newcomer.own_ports().begin(), newcomer.own_ports().end());
-    if (is_free || early_places.contains(PlaceOf(newcomer))) host.early_places.insert(PlaceOf(newcomer));
-  }
-  HostInstances found = TracePrograms(name, namings, known, orders, unseen);
-  ClearTakenAddresses(survey, known, found);
-  Remember(name, found);
-}
-
-// A row that was made from a lease has no command, so it can't show that a rule has ceased to fit.
-bool Adopter::StaysExempt(const std::string& name, const Host& host, const std::string& service,
-                          const Traces& traces) const {
-  const auto is_reported = [&](const auto& entry) {
-    return entry.second.wish.name() == service && !entry.second.wanted_name.empty();
-  };
-  return traces.commands.empty() && services_.contains(service) && IsExempt(services_.at(service).told) &&
-         std::ranges::none_of(host.placed, is_reported) && rules_->MayExempt(name, traces);
-}
-
-void Adopter::ReviewLimits(const std::string& name, Host& host) {
-  host.exemptions.clear();
-  const pb::HostSurvey& survey = host.report ? *host.report : pb::HostSurvey::default_instance();
-  for (const auto* programs : {&survey.programs(), &survey.newcomers()}) {
-    for (const pb::Sighted& program : *programs)
-      std::ranges::copy(rules_->ExemptionsOf(name, TracesOf(program)),
-                        std::inserter(host.exemptions, host.exemptions.end()));
-  }
-  bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name) ||
-                (host.unknown_until != 0 && rules_->ExemptsAnywhere());
-  std::map<std::string, Limit> limits = LimitsOn(name, table_[name], {*rules_, policy_});
-  for (const auto& [key, row] : table_[name]) {
-    if (StaysExempt(name, host, key.service, row.traces))
-      limits[key.service].budget_ppm = limits[key.service].imposed_ppm = 0;
-    if (!limits.contains(key.service) && services_.contains(key.service) &&
-        limits_[key.service].erase(name) > 0)
-      changed_services_.insert(key.service);
-  }
-  for (const auto& [service, limit] : limits) {
-    spared |= limit.imposed_ppm == 0;
-    if (std::exchange(limits_[service][name], limit) != limit && services_.contains(service))
-      changed_services_.insert(service);
-  }
-  hosts_are_due_ |= std::exchange(host.spared, spared) != spared;
-}
-
-// It may be misspelt, or its program may have changed beyond recognition.
-void Adopter::WarnOfIdleExemptions(Micros now, pb::SourceReport& report) {
-  if (now >= next_warning_) {
-    next_warning_ = now + kWarningPeriod;
-    std::set<int> used;
-    for (const auto& [name, host] : hosts_) used.insert(host.exemptions.begin(), host.exemptions.end());
-    std::vector<std::string> idle;
-    for (int position = 0; position < catalog_.data().adopt_size(); ++position) {
-      const Rule& rule = catalog_.data().adopt(position);
-      if (rule.holds() == Rule::EXEMPT && !used.contains(position)) idle.push_back(SubjectOf(rule));
-    }
-    warning_ = idle.empty()
-                   ? ""
-                   : fmt::format(
-                         "no running program fits the exemption of {}{}. If that has moved or changed, "
-                         "correct the rule",
-                         idle[0], idle.size() > 1 ? fmt::format(", nor {} more", idle.size() - 1) : "");
-  }
-  if (!warning_.empty()) report.add_warnings(warning_);
-}
-
 void Adopter::SetLeases(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report) {
   const std::map<std::string, Placed> before = std::exchange(host.placed, std::move(wanted));
   for (const auto& [id, placed] : before) {
@@ -523,72 +373,6 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
   }
   if (is_first_ || !MessageDifferencer::Equals(workload, service.told))
     *report.add_workloads() = service.told = workload;
-}
-
-std::map<std::string, std::vector<std::string>> Adopter::AwardAddresses() const {
-  struct Claimants {
-    std::set<std::string> present;
-    std::set<std::string> silent;
-  };
-  std::map<Address, Claimants> claims;
-  for (const auto& [name, host] : hosts_) {
-    const HostId id = catalog_.FindHost(name);
-    const bool speaks = host.report && !host.silent;
-    if (!speaks && id == kNoHost) continue;
-    for (const std::string& text : speaks ? host.report->addresses() : catalog_.host(id).addresses()) {
-      const std::optional<Address> address = Address::Parse(text);
-      if (address && !address->IsLoopback() && *address != Address())
-        (host.silent ? claims[*address].silent : claims[*address].present).insert(name);
-    }
-  }
-  for (const pb::Catalog::Service& service : catalog_.data().services()) {
-    for (const pb::Catalog::Listener& listener : service.listeners()) {
-      if (!service.retired()) claims.erase(Address::Parse(listener.address()).value_or(Address()));
-    }
-  }
-  std::map<std::string, std::vector<std::string>> awarded;
-  for (const auto& [address, claimants] : claims) {
-    const HostId owner = catalog_.listed().FindHost(address);
-    const std::set<std::string>& best = claimants.present.empty() ? claimants.silent : claimants.present;
-    if (best.size() == 1 && (owner == kNoHost || catalog_.host(owner).source() == kAgentsSource))
-      awarded[*best.begin()].push_back(address.ToString());
-  }
-  return awarded;
-}
-
-void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
-  std::map<std::string, std::vector<std::string>> awarded = AwardAddresses();
-  silences_.clear();
-  for (HostId id = 0; id < catalog_.host_count(); ++id) {
-    const auto found = hosts_.find(catalog_.host(id).name());
-    if (found == hosts_.end()) continue;
-    Host& host = found->second;
-    pb::Catalog::Host entry = catalog_.host(id);
-    if (entry.source() == kAgentsSource) {
-      *entry.mutable_addresses() = {awarded[entry.name()].begin(), awarded[entry.name()].end()};
-      if (host.report && !host.silent) entry.clear_silent_since_us();
-      if (entry.silent_since_us() == 0 && now - host.heard_at > kNoteAfter)
-        entry.set_silent_since_us(host.heard_at);
-      entry.set_retired(entry.retired_by_command() || IsDueToRetire(entry, now));
-      if (entry.silent_since_us() != catalog_.host(id).silent_since_us())
-        silences_[entry.name()] = entry.silent_since_us();
-    }
-    if (entry.retired() || !MayAdoptOn(entry, catalog_.data())) {
-      if (!std::exchange(host.told, "").empty()) report.add_gone_hosts(entry.name());
-      continue;
-    }
-    pb::SourceHost node;
-    node.set_name(entry.name());
-    node.set_site(entry.site());
-    node.set_spared(host.spared);
-    *node.mutable_addresses() = entry.addresses();
-    if (host.silent && !host.placed.empty()) {
-      node.set_doubt("its agent no longer reaches the controllers' join port");
-      node.set_doubted_since_us(host.last_heard());
-    }
-    if (std::exchange(host.told, node.SerializeAsString()) != node.SerializeAsString())
-      *report.add_hosts() = node;
-  }
 }
 
 }  // namespace ripplemap::controller

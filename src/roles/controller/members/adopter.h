@@ -83,6 +83,9 @@ class Adopter {
     Micros last_seen = 0;  // of the instance that ended last, if that was unheard
   };
 
+  static bool IsDueToRetire(const pb::Catalog::Host& host, Micros now);
+  static bool IsExempt(const pb::Workload& workload);
+
   void TakeCatalog(const Catalog& catalog, Micros now);
   std::optional<Placed> Place(HostId id, const pb::Sighted& program);
   void NoteListings(const Catalog& next, Micros now);
