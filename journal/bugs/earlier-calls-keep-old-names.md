@@ -1,6 +1,6 @@
 # Calls from before an instance had its name kept the old one
 
-State: fixed, but for edges
+State: fixed
 
 **Found by** an independent tester of the questions (a model), and by the outside check.
 
@@ -16,6 +16,11 @@ State: fixed, but for edges
 
 **Fix.** A service that is listed late gets a row in [the table of instances](../one-table-of-instances.md), with its program's name and the time. Two rows of one workload on one host tell a renaming. A change of leases has the callers of those addresses drawn again. An old row goes once the same call is seen under the new names.
 
-**What is left.** If a renamed service's two names belong to different shards, the old one's never sees the new calls, so a call is listed twice for a day. So is a client with no agent, once for each of its server's names. Sending sightings to every shard was built and failed: a service's first call goes out in a summary, and not as a sighting. An edge keeps the name under which it was proved, until that service is retired. The time of a listing is known only to the leader that sees it, so one that is applied with no leader renames nothing.
+**Across shards.** If a renamed service's two names belong to different shards, the old one's never sees the new calls, so a call was listed twice for a day. So was a client with no agent, and any call of a renamed cluster. Sending sightings to every shard was built and failed: a service's first call goes out in a summary, and not as a sighting.
+The wrong assumption was that a section lists only its own service's calls. An entry under another name is now a *stray*, and goes when the map is put together if an edge or another entry has its call (`Strays.*`). A call that isn't repeated stays listed.
+
+**Edges** kept the name under which they were proved until that service was retired, which takes 8 days. They can't be renamed, since their evidence names the old service. So the next review removes them, with the grounds `retired`, and their calls are listed and proved under the new name.
+
+**What is left.** The time of a listing is known only to the leader that sees it, so one that is applied with no leader renames nothing.
 
 **Tests.** `Adopted.*`, `Clients.OfAServiceThatIsListedLateAreListedOnce`, `Moving.ACallIsListedOnceThoughItsServerGotItsLeaseLater` and `Adopting.AServiceThatIsListedLateHasItsEarlierNames`.

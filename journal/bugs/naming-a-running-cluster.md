@@ -11,7 +11,7 @@ State: fixed
 **Fix.** The chart refuses another name before it changes anything, as it refuses another site. The servers' volumes have the name, so that holds after the namespace is deleted. For older volumes it comes from the controller's stored config.
 A name can also change in `otherClusters` or a controller's config. A running pod is then known by its UID, and brings its workload's limits to the new name. It also shows the cluster's old name, so workloads with no pod keep their budgets too.
 
-**A second fix.** The seen calls stayed with the old names. A map now lists them under the workload that has the old one among its origins, once no watch vouches for the old cluster. Edges are proved again under the new names, and the old ones stay in doubt until their source ends, after a day.
+**A second fix.** The seen calls stayed with the old names. A map now lists them under the workload that has the old one among its origins, once no watch vouches for the old cluster. Edges are proved again under the new names, and the old ones [are removed](earlier-calls-keep-old-names.md).
 
 **Cost.** A cluster that the chart's servers run in can't be renamed without deleting its data.
 

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** A dependency was taken to run the way that its connection was dialed.
 
-**Fix.** The records show [which end leads](../connections-that-lead-back.md). A worker that polls, or that never rests, is still missed.
+**Fix.** The records show [which end leads](../connections-that-lead-back.md). A worker that polls or hides its jobs is found by its server's records.
 
-**Test.** `Turns.*`, `SuspectsTest.AServerThatLeadsMayWaitForItsClientAndAPoolsServerDoesNot` and `Rules.AreInDoubtWhileAServerMayWaitForItsClient`.
+**Test.** `tests/stack/waiting_scene.py`, `Turns.*`, `SuspectsTest.AServerThatLeadsMayWaitForItsClientAndAPoolsServerDoesNot` and `Rules.AreInDoubtWhileAServerMayWaitForItsClient`.

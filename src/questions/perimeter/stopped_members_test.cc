@@ -85,7 +85,7 @@ TEST_F(StoppedMember, IsGuardedForItsProtocolAndAtItsAddress) {
 TEST_F(StoppedMember, IsGuardedAtItsContainersLastAddress) {
   Place(
       {.of_rows = R"(container_sockets { port: 80 } container_sockets { port: 80 address: "172.17.0.5" })"});
-  EXPECT_THAT(WriteFor("two").text, HasSubstr("172.17.0.5 . 80 : jump service_"));
+  EXPECT_THAT(WriteFor("two").text, HasSubstr("ip daddr 172.17.0.5 tcp dport 80 goto service_"));
 }
 
 TEST_F(StoppedMember, AHostThatNeverHadOneIsSaidToGuardNothing) {
