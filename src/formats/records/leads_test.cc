@@ -175,6 +175,15 @@ TEST_F(Turns, ADispatcherRelaysWhatAPollingWorkerBringsAndASlowServerDoesNot) {
   }
 }
 
+TEST_F(Turns, AnAnswerThatQueuesBehindAnothersSlowQueriesIsNoRelay) {
+  Serve();
+  for (Offset at = 100'000; at < kWholeSpan - kSecond; at += kSecond / 2) {
+    for (const Offset query : {0, 3'300, 6'600}) Ask(calls_, at + query, 3'000);
+    Ask(served_, at + 1'000, 8'550);
+  }
+  EXPECT_EQ(Find(/*inbound=*/true), Lead::kClient);
+}
+
 TEST_F(Turns, AClientThatPostsAJobAndOnlyThenWaitsIsKeptWaiting) {
   Serve();
   Every(10'000, [&](Offset at) { Ask(calls_, at, 50, 2); });

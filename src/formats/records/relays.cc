@@ -63,24 +63,25 @@ std::vector<Departure> FindDepartures(std::span<const Requests> clients,
   return departures;
 }
 
-// The share of the time that lies within `delay` after one of the messages.
-double ShareAfter(const std::vector<Message>& messages, Offset delay, Offset until) {
+// The time that lies within `delay` after one of the messages.
+double TimeAfter(const std::vector<Message>& messages, Offset delay) {
   Micros covered = 0;
   for (size_t i = 0; i < messages.size(); ++i)
     covered += i + 1 < messages.size() ? std::min(delay, messages[i + 1].at - messages[i].at) : delay;
-  return std::min(1.0, static_cast<double>(std::max<Micros>(covered, delay)) / until);
+  return static_cast<double>(covered);
 }
 
 // The stake is spread over all clients that could have been the cause. Its mean return is 1 for a message at
 // a random time.
-double ReturnOn(const Departure& departure, std::span<const Requests> clients, Offset until) {
+double ReturnOn(const Departure& departure, std::span<const Requests> clients) {
   if (!departure.has_cause()) return kKeptOnLoss;
   const bool is_only_connection =
       std::ranges::all_of(clients[departure.to.first].record->requests,
                           [&](const Message& request) { return request.connection == departure.to.second; });
   const auto causes = static_cast<double>(clients.size() - is_only_connection);
-  const double chance = ShareAfter(clients[departure.cause.from.first].record->requests,
-                                   std::max(departure.delay(), kQuickestRelay), until);
+  const std::vector<Message>& messages = clients[departure.cause.from.first].record->requests;
+  const double chance = std::min(1.0, TimeAfter(messages, std::max(departure.delay(), kQuickestRelay)) /
+                                          TimeAfter(messages, departure.silence->unanswered()));
   return kKeptOnLoss * (std::pow(chance, kKeptOnLoss - 1) + causes - 1) / causes;
 }
 
@@ -109,7 +110,7 @@ Lead FindRelays(std::span<const Requests> clients, std::span<const ChannelRecord
   for (const Requests& client : clients) {
     if (!client.silences.empty()) until = std::min(until, client.record->recorded_until);
   }
-  const std::vector<Departure> departures = FindDepartures(clients, calls, std::max(until, 1));
+  const std::vector<Departure> departures = FindDepartures(clients, calls, until);
   std::vector<Departure> longest;
   std::ranges::copy_if(departures, std::back_inserter(longest), &Departure::is_long);
   if (longest.empty()) return Lead::kUntimed;
@@ -118,7 +119,7 @@ Lead FindRelays(std::span<const Requests> clients, std::span<const ChannelRecord
   double wealth = 1;
   double most = 0;
   for (const Departure& departure : std::span(longest).first(std::min(kMostBets, longest.size())))
-    most = std::max(most, wealth *= ReturnOn(departure, clients, std::max(until, 1)));
+    most = std::max(most, wealth *= ReturnOn(departure, clients));
   if (most < kWon) return most < kAhead ? Lead::kClient : Lead::kUnshown;
   return ComeBack(departures) ? Lead::kServer : Lead::kPassedOn;
 }

@@ -5,9 +5,10 @@
 // another. It then ends a long silence on one connection just after a message on another. A slow answer ends
 // at a moment that has nothing to do with the other clients.
 //
-// So each of the longest silences is a bet. Its chance is the share of the span that lies as soon after a
-// message of the client that spoke last. A client that seldom speaks gives a win at once, however often the
-// others do. Traffic is no coin, so this only opens or closes a path, and claims nothing.
+// So each of the longest silences is a bet on how soon it ends after the last message of another client. The
+// odds come from that client's own pace, so one that seldom speaks gives a win at once, however often the
+// others do. They take it as given that the client spoke during the silence, because an answer is often late
+// just when another client keeps the server busy. Traffic is no coin, so this claims nothing.
 //
 // A broker relays too, and keeps nobody waiting. A server does that if the relay comes back: the client that
 // it summoned sets off its next message to the one that set off the summons.
