@@ -51,7 +51,7 @@ A span is judged by itself, with no state, and the table of seen calls keeps the
 The server's test only keeps a suspect off the list. A primary may wait for a tenth of its commits, so a rule stays in doubt, and the blast radius has a warning.
 
 On the shop's records the suspects went from 38 to 0, by the table's change alone. A new run of the shop had none at 150 s and 210 s, but 31 at 90 s.
-Its map had 13 ownerless entries, which made suspects until a minute without a call had been counted. We have not traced why the agents missed those owners.
+Its map had 13 ownerless entries, which made suspects until a minute without a call had been counted.
 
 ## What a tester then found
 
@@ -68,10 +68,46 @@ The first form of that last rule took a publisher's heartbeats for summonses, in
 The server's test now judges only summonses that end a long silence, since chance ones diluted it. It still misses a client that posts a job and only then begins to wait for the result, as with two Redis lists. That gets a warning and a rule in doubt, but no suspect.
 We tried to accept any wait that began before the response, and the broker then seemed to be waited for in 239 of 239 spans again.
 
-**Five finds in an hour were of one kind: the client is taken to lead unless the records show otherwise.** Only an experiment could show that a server never waits for its client. So a kept rule means that no such path shows, and the manual says so.
+**Five finds in an hour were of one kind: the client is taken to lead unless the records show otherwise.** Only an experiment could show that a server never waits for its client.
+
+## Unknown by default
+
+`tests/stack/waiting_scene.py` has five cases: a NATS responder that publishes 40 times a second and is asked every 15 s, a worker that polls an HTTP dispatcher, a Redis worker with two lists that also reads that Redis as a cache, the same with a job every 15 s, and a plain Redis with a reader and a client with slow queries.
+
+| case | before | now |
+| --- | --- | --- |
+| NATS responder | Kept, and broken | In doubt |
+| Polling worker | Kept, and broken | In doubt |
+| Two lists and a cache | In doubt, and no suspect | In doubt, and a suspect |
+| The same, seldom asked | In doubt | In doubt |
+| Plain Redis | Kept | Kept |
+
+A poller has the records of any client, so no rule at the client's end could do this. But whatever carries the job, the server must pass something from one client to another. So the server's own records are asked whether its long silences end just after another client's message (`formats/records/relays.h`). A way back is closed only by that, or where the server can't tell, by a client whose every long wait is explained.
+The client's two rules for rare summonses became one, and any other unexplained summons leaves the lead open.
+
+We tried each form of the bet on the stored records of the scene and the shop:
+
+| odds | true relays | plain servers |
+| --- | --- | --- |
+| From the pace of all clients together | One job in a span gave about 10 | Near that by chance, in 3 spans of 100 |
+| From the pace of the client that spoke last | One job gave 74 to 539 | None of the shop's spans reached 30. The plain Redis did in 5 of 48, and was taken to keep others waiting |
+| The same, given that the client spoke during the silence | One job gave 16 to 437, and the poller 6 to 8,879 | At most 3 for the plain Redis, and 6 in the shop |
+
+The second form assumed that a late answer has nothing to do with the other clients. But it is late just when another keeps the server busy.
+
+We also asked the rule "A never depends on B" of all 600 pairs of each estate, two minutes into one run each. Those runs had the second form of the bet.
+
+| estate | kept before | kept now | suspects before | now |
+| --- | --- | --- | --- | --- |
+| Shop | 490 | 490 | 0, and 79 a minute earlier | 0 in both minutes |
+| Bank | 413 | 312 | 0 | 0 |
+
+The shop's early suspects had [another cause](bugs/idle-workers-connections-had-no-owner.md). In the bank, RabbitMQ relays, so its two publishers and all behind them may now be needed by its other clients. A publisher that gets confirmations has the records of a poller, and a consumer those of a client that waits for its result.
+The bank's run also showed two faults, which were mended and not measured again. A server with one span of records passed for one that answers alone. And a wait that began in the span before could pass for a greeting, which we take to be why a proxy seemed to be led.
 
 ## What is left
 
-A worker that polls and is answered at once has the records of any client, and so has one that is always busy. Their dispatchers' waits are not found.
-A pool with no free connection has the records of a standby, so its server is a suspect while that lasts.
-The detector goes through each record's messages once more, and through a busy service's requests twice. We have not measured that cost.
+A server's verdict holds for all its clients. The bet knows which client set off each relay, but the map doesn't, so a Redis with one job queue leaves in doubt the rules between those that only use it as a cache.
+A poller is missed if its server has no agent, takes over 400 requests a second, or has many other late answers and few jobs. So is one whose results are polled for too.
+A pool with no free connection has the records of a standby, so a rule is in doubt while that lasts, and for a while after.
+The detector now sorts each server's messages once in each span. We have not measured that cost.

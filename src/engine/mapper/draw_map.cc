@@ -228,6 +228,7 @@ pb::Serving ServingOf(const MapSources& sources, ServiceId service) {
     shown &= host.CountsAll() && host.RequestsPerSecondTo(service) < kMostRequestsPerSecond;
     host.ForEachFlow(Side::kRequests, service, [&](const FlowKey&, const HostTraffic::Flow& flow) {
       serving = std::max(serving, flow.leads.serving());
+      shown &= flow.leads.serving() != pb::SERVING_UNKNOWN;
     });
   }
   return shown || serving != pb::ALONE ? serving : pb::SERVING_UNKNOWN;

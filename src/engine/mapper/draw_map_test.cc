@@ -38,6 +38,15 @@ TEST_F(Drawing, AStallMarksAPoolOnlyWhileItLasts) {
   EXPECT_FALSE(map_.unexplained(0).has_lead());
 }
 
+TEST_F(Drawing, AServerWhoseFirstSpanHasARelayIsNotYetKnown) {
+  flows_[kData] = {RequestsTo(kStore)};
+  flows_[kData][0].mutable_leads()->set_passed_on(1);
+  Pass(kMinute);
+  flows_[kData][0].clear_leads();
+  Pass(kHour);
+  EXPECT_FALSE(map_.serving().contains("store"));
+}
+
 TEST_F(Drawing, AServerAnswersAloneOnlyIfItsRecordsWouldShowARelay) {
   flows_[kData] = {RequestsTo(kStore)};
   flows_[kData][0].mutable_leads()->set_client(12);

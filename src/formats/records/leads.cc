@@ -98,6 +98,7 @@ Lead Leads::OfClient(const ChannelRecord& calls, uint32_t owner) {
   Micros waited_alone = 0;
   Lead lead = Lead::kClient;
   for (const Silence& silence : SilencesOf(calls)) {
+    if (silence.may_greet) continue;
     // It may have begun long before the span.
     const auto is_long = [&](Offset length) {
       return length >= kLongSilence && (length >= gap || silence.begin == 0);

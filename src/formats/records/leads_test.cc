@@ -40,6 +40,7 @@ class Turns : public testing::Test {
   Lead Find(bool inbound = false) {
     calls_.request_count = calls_.requests.size();
     Batch batch = WithOwners({{.command = "s0", .listeners = {{.port = 8000}}}}, {calls_, served_});
+    batch.counted_flows = counted_flows_;
     const HostSpan span = Resolve({batch});
     if (inbound) return std::ranges::max(span.channels.at(0).uses, {}, &Channel::Use::lead).lead;
     const auto calls = std::ranges::find(span.channels, false, &Channel::inbound);
@@ -48,6 +49,7 @@ class Turns : public testing::Test {
   }
 
   std::mt19937 random_{1};
+  std::vector<CensusRecord> counted_flows_;
   ChannelRecord calls_ = Call("10.0.0.2", 8001, 1);
   ChannelRecord served_ = Request("10.0.0.1", 8000, 1);
 };
@@ -158,7 +160,15 @@ TEST_F(Turns, OnePushToAClientThatOftenSpeaksLeavesTheLeadOpenAndTheServerShowsT
   EXPECT_EQ(Find(/*inbound=*/true), Lead::kServer);
 }
 
-TEST_F(Turns, SoDoesAPushWhoseResponseComesInALaterSpan) {
+TEST_F(Turns, ARequestFromTheSpanBeforeExplainsAWaitThoughItsClientAlsoOpensConnections) {
+  counted_flows_ = {{served_.client, served_.server, served_.server_port, Direction::kInbound, false, 1}};
+  Add(calls_.replies, 40'000);
+  Add(served_.replies, 40'100);
+  Ask(calls_, 41'000, 500, 2);
+  EXPECT_EQ(Find(), Lead::kPassedOn);
+}
+
+TEST_F(Turns, APushWhoseResponseComesInALaterSpanLeavesTheLeadOpen) {
   Add(calls_.replies, 300'000);
   EXPECT_EQ(Find(), Lead::kUnshown);
 }

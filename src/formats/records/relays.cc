@@ -52,7 +52,7 @@ std::vector<Departure> FindDepartures(std::span<const Requests> clients,
   std::vector<Departure> departures;
   for (uint32_t client = 0; client < clients.size(); ++client) {
     for (const Silence& silence : clients[client].silences) {
-      if (silence.end >= until || silence.streamed) continue;
+      if (silence.end >= until || silence.streamed || silence.may_greet) continue;
       Departure departure = {&silence, {client, silence.connection}};
       const Arrival& last = *std::prev(std::ranges::upper_bound(arrivals, silence.end, {}, &Arrival::at));
       if (last.from != departure.to) departure.cause = last;

@@ -39,14 +39,13 @@ std::vector<Silence> FindSilences(const ChannelRecord& record, bool opens) {
   }
   hear_until(std::numeric_limits<Offset>::max());
   std::erase_if(silences, [&](const Silence& silence) {
-    if (silence.asked) return false;
-    const Connection& connection = connections.at(silence.connection);
-    return connection.speaks ? silence.end < connection.opened : opens && silence.begin == 0;
+    return !silence.asked && silence.end < connections.at(silence.connection).opened;
   });
   for (Silence& silence : silences) {
     if (silence.asked) continue;
     const Connection& connection = connections.at(silence.connection);
     silence.streamed = !connection.speaks && connection.pushes > 1;
+    silence.may_greet = !connection.speaks && opens && silence.begin == 0;
   }
   return silences;
 }

@@ -20,6 +20,9 @@ struct Silence {
   uint16_t connection = 0;
   bool asked = false;     // the client has spoken since the server's last message
   bool streamed = false;  // it is one of several messages to a client that says nothing in the span
+  // Its connection has nothing earlier in the span, and no request. So it is a greeting, if the connection is
+  // one of the new ones, or else the answer to a request of an earlier span.
+  bool may_greet = false;
 
   Offset length() const { return end - begin; }
   Offset unanswered() const { return end - since; }

@@ -43,7 +43,10 @@ pb::Serving LeadHistory::serving() const {
   const uint64_t won = day_.server + day_.passed_on;
   const bool relays =
       kCameBack.IsMet(day_.server, day_) || kWon.IsMet(won, day_) || kAhead.IsMet(won + day_.unshown, day_);
-  return relays ? pb::RELAYS : pb::ALONE;
+  if (relays) return pb::RELAYS;
+  const bool is_too_soon =
+      Share{1, kWon.one_in}.IsMet(won, day_) || Share{1, kAhead.one_in}.IsMet(won + day_.unshown, day_);
+  return is_too_soon ? pb::SERVING_UNKNOWN : pb::ALONE;
 }
 
 void LeadHistory::Store(pb::MapperState::Row& row) const {

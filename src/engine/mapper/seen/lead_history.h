@@ -16,7 +16,7 @@ class LeadHistory {
   bool Add(const pb::HostSummary::Leads& spans);
   // For a row of calls. Never UNTIMED.
   pb::Lead lead() const;
-  // For a row of all requests to a server, if its records show every long silence. Never SERVING_UNKNOWN.
+  // For a row of all requests to a server, if its records show every long silence.
   pb::Serving serving() const;
 
   void Store(pb::MapperState::Row& row) const;
