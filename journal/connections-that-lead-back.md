@@ -89,7 +89,7 @@ We tried each form of the bet on the stored records of the scene and the shop:
 
 | odds | true relays | plain servers |
 | --- | --- | --- |
-| From the pace of all clients together | One job in a span gave about 10 | Near that by chance, in 3 spans of 100 |
+| From the pace of all clients together | One job in a span gave about 10 | Over 3 by chance, in about 3 spans of 100 |
 | From the pace of the client that spoke last | One job gave 74 to 539 | None of the shop's spans reached 30. The plain Redis did in 5 of 48, and was taken to keep others waiting |
 | The same, given that the client spoke during the silence | One job gave 16 to 437, and the poller 6 to 8,879 | At most 3 for the plain Redis, and 6 in the shop |
 

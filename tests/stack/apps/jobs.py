@@ -95,7 +95,7 @@ def dispatcher(_: str, port: int) -> None:
                 status = 404
             else:
                 jobs.get()
-            self.wfile.write(f"HTTP/1.1 {status} Answer\r\nContent-Length: 0\r\nServer: jobs\r\n\r\n".encode())
+            self.wfile.write(f"HTTP/1.1 {status} Said\r\nContent-Length: 0\r\nServer: jobs\r\n\r\n".encode())
 
     http.server.ThreadingHTTPServer(("", port), Handler).serve_forever()
 
