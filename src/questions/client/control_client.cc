@@ -111,6 +111,7 @@ class ControlClient final : public ClusterClient {
   uint64_t BeginCommand() override { return *Tied({}, AboutNow()).revision; }
   uint64_t older_answers() const override { return older_answers_; }
   pb::Catalog GetCatalog() override { return Ask(&Stub::GetCatalog, Empty()); }
+  pb::CatalogList GetRecentCatalogs() override { return Ask(&Stub::GetRecentCatalogs, Empty()); }
 
   pb::Settings ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) override {
     if (!change.paused()) {

@@ -101,6 +101,12 @@ class Control {
   }
   virtual pb::Settings GetSettings() = 0;
   virtual pb::Catalog GetCatalog() = 0;
+  // The last day's catalogs, as far as they are known. The present one comes last.
+  virtual pb::CatalogList GetRecentCatalogs() {
+    pb::CatalogList list;
+    *list.add_catalogs() = GetCatalog();
+    return list;
+  }
   // How many answers were passed over because they named an older version than had been seen.
   virtual uint64_t older_answers() const { return 0; }
   // The settings' revision, or an earlier one if that is cheaper to learn.

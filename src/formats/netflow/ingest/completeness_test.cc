@@ -293,6 +293,17 @@ TEST_F(Assembly, RecordsThatWaitedAtACrashAreStoredAsIncomplete) {
   EXPECT_TRUE(batch.census[0].answered);
 }
 
+TEST_F(Assembly, RecordsThatWaitedAtACrashStayWithTheHostThatHadTheirAddress) {
+  RunUntil(kT + 2 * kSecond);
+  Send(1, {{}});
+  RunUntil(kT + 10 * kSecond);
+  SetCatalog("10.0.0.3");
+  RunUntil(kT + 11 * kSecond);
+  Start(true);
+  ASSERT_TRUE(batches_.contains({"b", kSpan}));
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+}
+
 TEST_F(Assembly, ACallToAHostsUnlistedAddressIsRecorded) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{.client = 0x0b000001}, {.client = 0x0b000002, .server = 0x0a090002}});

@@ -1,5 +1,6 @@
 #include "formats/netflow/ingest/ended_run.h"
 
+#include <google/protobuf/util/time_util.h>
 #include <xxhash.h>
 
 #include "formats/netflow/ingest/assembler.h"
@@ -61,6 +62,15 @@ std::string EncodeNote(pb::IntakeNote note, SpanId span, uint64_t boot) {
   return EncodeIntakeBatch({span, boot}, note.SerializeAsString(), /*last=*/true);
 }
 
+// A flow belongs to the host that had its address then, whatever has been applied since.
+void FollowCatalogs(std::vector<pb::Catalog> catalogs, Micros run_ended, Assembler& assembler) {
+  for (pb::Catalog& catalog : catalogs) {
+    const Micros applied = google::protobuf::util::TimeUtil::TimestampToMicroseconds(catalog.applied());
+    if (assembler.has_catalog() && applied > run_ended) return;
+    assembler.SetCatalog(std::make_shared<const Catalog>(std::move(catalog)), std::min(applied, run_ended));
+  }
+}
+
 }  // namespace
 
 std::string EncodeEndOfRun(uint64_t run, SpanId last) {
@@ -103,7 +113,7 @@ size_t FinishRun(const RunJudge& judge, uint64_t run, SpanId last) {
     for (Exporter& exporter : exporters) exporter.BeginAt(SpanStart(note->judged_before()));
     Assembler assembler(note->config(), {exporters, shelf, unshown, drops, judge.sink}, judge.collector_ports,
                         run, SpanStart(*first));
-    assembler.SetCatalog(judge.catalog(), assembler.time());
+    FollowCatalogs(judge.catalogs(), SpanStart(last + 1), assembler);
     while (assembler.FinishSome()) judge.await_stored();
     judge.await_stored();
   }

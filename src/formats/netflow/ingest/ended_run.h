@@ -26,7 +26,8 @@ SpanId LastSpanOfRun(IntakeStore& store, uint64_t run, SpanId from);
 
 struct RunJudge {
   IntakeStore& store;
-  std::function<std::shared_ptr<const Catalog>()> catalog;  // called only if there are flows to judge
+  // Oldest first, and at least one. It is called only if there are flows to judge.
+  std::function<std::vector<pb::Catalog>()> catalogs;
   std::set<uint16_t> collector_ports;
   PieceWriter::Sink sink;
   std::function<void()> await_stored;  // returns once all that the sink has got is stored

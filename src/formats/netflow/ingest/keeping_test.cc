@@ -323,7 +323,7 @@ TEST_F(Keeping, FlowsFromBeforeAndAfterTheClockIsSetBackAreOfTwoRuns) {
   std::map<uint64_t, SpanId> last_spans;
   for (const auto& [batch, content] : store_.batches) last_spans[batch.boot & kBitsOfRun] = batch.span;
   for (const auto& [run, last] : last_spans)
-    FinishRun({store_, [&] { return catalog_; }, {}, Sink(), [] {}}, run, last);
+    FinishRun({store_, [&] { return catalogs_; }, {}, Sink(), [] {}}, run, last);
   EXPECT_EQ(StoredFrom(7), 1);
   EXPECT_EQ(StoredFrom(8), 1);
 }

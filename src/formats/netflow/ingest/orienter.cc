@@ -46,11 +46,13 @@ void Orienter::Decide(Micros now, bool all, const Sink& sink) {
     ++partners[route.first];
     ++partners[route.second];
   }
-  const auto by_starts = [&](const Route& route) {
+  // Two messages round their times differently, so a lead of under one step may have either sign.
+  const auto by_starts = [&](const Route& route, Micros step) {
     const auto forth = starts.find(route);
     const auto back = starts.find({route.second, route.first});
     const Micros lead = forth == starts.end() || back == starts.end() ? 0 : back->second - forth->second;
-    if (lead == 0 || std::abs(lead) > kLongestHandshake) return Initiator::kUnknown;
+    if (std::abs(lead) < std::max<Micros>(step, 1) || std::abs(lead) > kLongestHandshake)
+      return Initiator::kUnknown;
     return lead > 0 ? Initiator::kSource : Initiator::kDestination;
   };
   const auto by_partners = [&](const Route& route) {
@@ -61,7 +63,7 @@ void Orienter::Decide(Micros now, bool all, const Sink& sink) {
 
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     const Route route = RouteOf(waiting);
-    Initiator initiator = by_starts(route);
+    Initiator initiator = by_starts(route, waiting.flow.unit);
     if (initiator == Initiator::kUnknown) initiator = ByKnownServers(route);
     if (initiator == Initiator::kUnknown) initiator = by_partners(route);
     if (initiator == Initiator::kUnknown && !all && now < waiting.until) return false;

@@ -95,7 +95,7 @@ class Exporting : public testing::Test {
     size_t flows = 0;
     const RunJudge judge = {
         site,
-        [&] { return catalog_; },
+        [&] { return std::vector{catalog_->data()}; },
         {},
         [&](std::string batch) { outbox->Send(std::make_shared<const std::string>(std::move(batch))); },
         [&] { outbox->AwaitStored({}); }};

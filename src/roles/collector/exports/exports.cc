@@ -75,12 +75,8 @@ void FollowCatalog(const Node& node, const std::shared_ptr<const Catalog>& saved
 // Stores what earlier releases, earlier runs and lost peers have left.
 class Leftovers {
  public:
-  // `saved` is the catalog that the last run had, or null.
-  Leftovers(const Node& node, const ExportHost& host, uint64_t run, std::shared_ptr<const Catalog> saved,
-            netflow::Drops& drops)
+  Leftovers(const Node& node, const ExportHost& host, uint64_t run, netflow::Drops& drops)
       : node_(node),
-        run_(run),
-        saved_(std::move(saved)),
         drops_(drops),
         outbox_(std::make_shared<Outbox>(host.append, node.metrics, kPart)),
         site_(host.site, node.config.name()),
@@ -118,19 +114,16 @@ class Leftovers {
   }
 
   void Finish(uint64_t run, SpanId last) {
-    const auto catalog = [&] {
-      if (saved_ && ((run ^ run_) & kBitsOfLog) == 0) return saved_;
-      return std::make_shared<const Catalog>(
-          ConnectToControllers(node_.config, node_.credentials)->GetCatalog());
+    const auto catalogs = [&] {
+      const pb::CatalogList list = ConnectToControllers(node_.config, node_.credentials)->GetRecentCatalogs();
+      return std::vector(list.catalogs().begin(), list.catalogs().end());
     };
     const size_t flows =
-        netflow::FinishRun({site_, catalog, CollectorPorts(node_.config), Sink(), AwaitStored()}, run, last);
+        netflow::FinishRun({site_, catalogs, CollectorPorts(node_.config), Sink(), AwaitStored()}, run, last);
     if (flows > 0) LogInfo("judged the exported flows that a collector left waiting", {{"flows", flows}});
   }
 
   const Node& node_;
-  const uint64_t run_;
-  const std::shared_ptr<const Catalog> saved_;
   netflow::Drops& drops_;
   const std::shared_ptr<Outbox> outbox_;
   SiteIntake site_;
@@ -146,7 +139,7 @@ void ServeFlowExports(const Node& node, const ExportHost& host) {
   const uint64_t run = WithBitsOf(XXH3_64bits(name.data(), name.size()), kBitsOfLog, netflow::RandomBoot());
   const std::shared_ptr<const Catalog> saved = SavedCatalog(CatalogFile(node));
   netflow::Drops drops(node.metrics);
-  Leftovers leftovers(node, host, run, saved, drops);
+  Leftovers leftovers(node, host, run, drops);
   const Repeater finishing(kSearchPeriod, [&](const std::stop_token& stop) { leftovers.Step(stop); });
   if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
 

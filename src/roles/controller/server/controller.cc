@@ -4,6 +4,7 @@
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/map_summary.h"
 #include "roles/controller/archive/rate_writer.h"
+#include "roles/controller/leader/earlier_catalogs.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/current.h"
 #include "roles/controller/server/gather_health.h"
@@ -287,12 +288,25 @@ pb::Settings Controller::GetSettings() {
   return snapshot.settings.value.settings();
 }
 
-pb::Catalog Controller::GetCatalog() {
+pb::StoredSettings Controller::SettingsWithSafeCatalog() {
   Snapshot snapshot = Current();
-  const std::string catalog = snapshot.settings.value.catalog();
-  if (catalog != snapshot.head.value.settings().catalog() && !SecureSettings(snapshot, archive_, editor_))
+  pb::StoredSettings settings = snapshot.settings.value;
+  if (settings.catalog() != snapshot.head.value.settings().catalog() &&
+      !SecureSettings(snapshot, archive_, editor_))
     throw Unavailable("{}", kSettingsInDoubt);
-  return ReadCatalog(archive_, catalog);
+  return settings;
+}
+
+pb::Catalog Controller::GetCatalog() { return ReadCatalog(archive_, SettingsWithSafeCatalog().catalog()); }
+
+pb::CatalogList Controller::GetRecentCatalogs() {
+  const pb::StoredSettings settings = SettingsWithSafeCatalog();
+  const Catalog newest(ReadCatalog(archive_, settings.catalog()));
+  pb::CatalogList list;
+  for (pb::Catalog& earlier : ReadEarlierCatalogs(archive_, settings, newest, parts_.leader.clock.Now()))
+    *list.add_catalogs() = std::move(earlier);
+  *list.add_catalogs() = newest.data();
+  return list;
 }
 
 RestoreParts Controller::PartsForRestore() {

@@ -48,6 +48,7 @@ class Controller final : public Control {
   pb::HealthCounts GetHealth(const pb::HealthRequest& request) override;
   pb::Settings GetSettings() override;
   pb::Catalog GetCatalog() override;
+  pb::CatalogList GetRecentCatalogs() override;
   uint64_t PeekRevision() override;
   pb::Settings ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) override;
   pb::Catalog ApplyCatalogOn(const Basis& basis, const pb::Catalog& wanted) override {
@@ -83,6 +84,7 @@ class Controller final : public Control {
   // etcd's, or else the replica's own, since a pause must work without etcd.
   pb::StoredSettings LastSettings(Snapshot (Registry::*read)());
   pb::Head ConfirmedHead();
+  pb::StoredSettings SettingsWithSafeCatalog();
   template <typename Reply>
   Reply AskLeader(const Snapshot& snapshot, Reply (Leader::*here)() const, LeaderCall<Reply> there);
   pb::ClusterStatus StatusWithoutLeader(const Snapshot& snapshot, const std::string& why);

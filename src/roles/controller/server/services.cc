@@ -109,6 +109,10 @@ class ControlService final : public pb::Controller::Service {
   Status GetCatalog(ServerContext* context, const Empty* /*request*/, pb::Catalog* reply) override {
     return Serve(context, kCatalogReaders, reply, [&] { return controller_.GetCatalog(); });
   }
+  Status GetRecentCatalogs(ServerContext* context, const Empty* /*request*/,
+                           pb::CatalogList* reply) override {
+    return Serve(context, kCatalogReaders, reply, [&] { return controller_.GetRecentCatalogs(); });
+  }
   Status ChangeSettings(ServerContext* context, const pb::SettingsChange* change,
                         pb::Settings* reply) override {
     return Serve(context, kOperators, reply,

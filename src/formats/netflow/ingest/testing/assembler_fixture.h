@@ -54,7 +54,7 @@ class Assembly : public testing::Test {
   // Judges what the last run has left, as a peer would.
   size_t FinishLastRun() {
     const SpanId last = store_.batches.empty() ? 0 : store_.batches.rbegin()->first.span;
-    return FinishRun({store_, [&] { return catalog_; }, {kCollectorPort}, Sink(), [] {}}, run_, last);
+    return FinishRun({store_, [&] { return catalogs_; }, {kCollectorPort}, Sink(), [] {}}, run_, last);
   }
 
   // The last run ends as in a crash, unless it was closed.
@@ -139,8 +139,9 @@ class Assembly : public testing::Test {
     ParseYaml("{hosts: [{name: a, addresses: [10.0.0.1]}, {name: b, addresses: [" + address_of_b +
                   "]}], services: [{name: s, port: 50000, hosts: [b]}" + neighbour + "]}",
               "", catalog);
-    catalog_ = std::make_shared<const Catalog>(catalog);
-    assembler_->SetCatalog(catalog_, now_);
+    catalog.mutable_applied()->set_seconds(now_ / kSecond);
+    catalogs_.push_back(catalog);
+    assembler_->SetCatalog(std::make_shared<const Catalog>(catalog), now_);
   }
 
   void SendSets(size_t exporter, const std::string& sets) {
@@ -217,7 +218,7 @@ class Assembly : public testing::Test {
   std::set<std::pair<std::string, SpanId>> retracted_;
   uint32_t generation_ = 0;
   bool has_room_ = true;
-  std::shared_ptr<const Catalog> catalog_;
+  std::vector<pb::Catalog> catalogs_;
   MemoryIntake store_;
   uint64_t run_ = 0;
   std::optional<Account> account_;
