@@ -14,6 +14,16 @@ State: partly fixed
 
 **What is left.** When etcd calls another member, it takes any key of its authority that names that address. That helps only a thief who can answer at the address after its member has come back with a new key. Closing it needs a gate on outgoing calls too, and so other URLs for the seats, which members of 0.4.0 could not call during an upgrade. It was not built.
 
+Three cheaper ways were tried on etcd 3.4.23, against a stand-in that answered with a revoked key for three seconds:
+
+| way | result |
+| --- | --- |
+| `--peer-crl-file` with that key's serial number | 64 requests arrived. etcd checks the list only for callers |
+| The good members' own certificates as `--peer-trusted-ca-file` | None arrived, and a good key got 64. But a file that was replaced under a running etcd had no effect, so every renewal would restart every other member |
+| `HTTPS_PROXY`, to send its calls through the supervisor | All 65 went to the proxy, but none for a member on loopback. TLS 1.3 hides the certificate from a proxy, so it would have to end TLS under an authority of its own |
+
+Removing etcd would end this too, and delete more than any of these adds.
+
 **What the fix broke,** by an independent tester of it (a model). A supervisor that restarted while cut from a rekeyed member removed its seat again and again. It now notes on disk that the member has shown a good key, which `OneThatHasANewKeyAfterARevocationGetsASeatAgain` tests. With an empty disk it removes the seat once, and the member joins again.
 
 **Cost.** Each message to etcd passes through the supervisor, so a frozen supervisor now cuts its etcd off. A member's data folder must be on a file system that can hold a Unix socket.

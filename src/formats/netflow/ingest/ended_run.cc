@@ -114,7 +114,7 @@ size_t FinishRun(const RunJudge& judge, uint64_t run, SpanId last) {
     Assembler assembler(note->config(), {exporters, shelf, unshown, drops, judge.sink}, judge.collector_ports,
                         run, SpanStart(*first));
     FollowCatalogs(judge.catalogs(), SpanStart(last + 1), assembler);
-    while (assembler.FinishSome()) judge.await_stored();
+    while (assembler.FinishSome()) judge.await_room();
     judge.await_stored();
   }
   judge.sink(EncodeNote(done, last, (run | ~kBitsOfRun) - 1 - finishers.size() % kMostFinishers));

@@ -31,6 +31,8 @@ struct RunJudge {
   std::set<uint16_t> collector_ports;
   PieceWriter::Sink sink;
   std::function<void()> await_stored;  // returns once all that the sink has got is stored
+  // Returns once the sink can take more. A lone survivor stores nothing twice, but queries can read its disk.
+  std::function<void()> await_room = [] {};
 };
 
 // Judges what the run has left, unless a note says that the same batches are done, and writes such a note.

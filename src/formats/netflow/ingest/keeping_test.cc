@@ -328,6 +328,17 @@ TEST_F(Keeping, FlowsFromBeforeAndAfterTheClockIsSetBackAreOfTwoRuns) {
   EXPECT_EQ(StoredFrom(8), 1);
 }
 
+TEST_F(Keeping, ALoneSurvivorJudgesAllSpansBeforeItWaitsForASecondCopy) {
+  for (const uint16_t port : {1, 2, 3}) {
+    RunUntil(kT + port * kSpanLength);
+    Send(0, {{.start = now_ - kSecond, .client_port = port}});
+  }
+  RunUntil(now_ + kSecond);
+  const RunJudge alone = {store_, [&] { return catalogs_; }, {}, Sink(), [] { throw Error("no peer"); }};
+  EXPECT_THROW(FinishRun(alone, run_, store_.batches.rbegin()->first.span), Error);
+  for (const uint16_t port : {1, 2, 3}) EXPECT_EQ(StoredFrom(port), 1);
+}
+
 TEST_F(Keeping, FlowsWaitForTheFirstCatalogAndTheirSpansAreIncomplete) {
   RunUntil(kT);
   while (assembler_->FinishSome()) {  // it forgets the catalog

@@ -118,8 +118,11 @@ class Leftovers {
       const pb::CatalogList list = ConnectToControllers(node_.config, node_.credentials)->GetRecentCatalogs();
       return std::vector(list.catalogs().begin(), list.catalogs().end());
     };
-    const size_t flows =
-        netflow::FinishRun({site_, catalogs, CollectorPorts(node_.config), Sink(), AwaitStored()}, run, last);
+    const auto await_room = [this] {
+      if (outbox_->full()) outbox_->AwaitStored(stop_);
+    };
+    const size_t flows = netflow::FinishRun(
+        {site_, catalogs, CollectorPorts(node_.config), Sink(), AwaitStored(), await_room}, run, last);
     if (flows > 0) LogInfo("judged the exported flows that a collector left waiting", {{"flows", flows}});
   }
 
