@@ -1,12 +1,16 @@
 // The first and only process of an emulated machine. It loads the agent's programs with each setting that
-// changes what the kernel's verifier sees of them.
+// changes what the kernel's verifier sees of them, and follows a request through its own threads.
+#include <net/if.h>
+#include <sys/ioctl.h>
 #include <sys/mount.h>
 
+#include <algorithm>
 #include <iostream>
+#include <thread>
 
 #include "plumbing/base/descriptor.h"
 #include "roles/agent/kernel/programs.h"
-#include "roles/agent/threads/follower.h"
+#include "tests/threads/rig/rig.h"
 
 namespace ripplemap {
 namespace {
@@ -17,7 +21,47 @@ void LoadAll() {
   for (const Sensor sensor : {Sensor::kConnections, Sensor::kRequests, Sensor::kOwners}) {
     const Programs programs({.sensor = sensor});
   }
-  const Follower follower;
+}
+
+void FollowARequest() {
+  ifreq loopback{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
+  CheckSystem(ioctl(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).get(), SIOCSIFFLAGS, &loopback), "raising lo");
+  const std::array<Descriptor, 2> request = ConnectOverLoopback();
+  const std::array<Descriptor, 2> call = ConnectOverLoopback();
+  const auto pause = [] { std::this_thread::sleep_for(std::chrono::milliseconds(20)); };
+  const auto send = [](const Descriptor& end) { CheckSystem(write(end.get(), "x", 1), "sending"); };
+  const auto receive = [](const Descriptor& end) {
+    char byte = 0;
+    CheckSystem(read(end.get(), &byte, 1), "receiving");
+  };
+  Follower follower;
+  follower.Follow(std::array{ListProcesses().self}, UINT32_MAX);
+  while (follower.counts().events == 0) {
+    follower.Poll();
+    pause();
+  }
+  constexpr int kRequests = 20;
+  const std::jthread handler([&] {
+    for (int i = 0; i < kRequests; ++i) {
+      receive(request[1]);
+      send(call[0]);
+      receive(call[0]);
+      send(request[1]);
+    }
+  });
+  for (int i = 0; i < kRequests; ++i) {
+    send(request[0]);
+    receive(call[1]);
+    pause();
+    send(call[1]);
+    receive(request[0]);
+  }
+  follower.Poll();
+  const auto released = std::ranges::count_if(follower.Take(INT64_MAX), [](const TimedTrace& trace) {
+    return trace.row.request == Carrier::kNetwork && trace.row.witness == Witness::kReleased;
+  });
+  if (2 * released < kRequests)
+    throw Error("only {} of {} replies released their requests", released, kRequests);
 }
 
 }  // namespace
@@ -25,6 +69,7 @@ void LoadAll() {
 
 int main() try {
   ripplemap::LoadAll();
+  ripplemap::FollowARequest();
   std::cout << "All programs loaded.\n";
 } catch (const std::exception& error) {
   std::cout << error.what() << "\n";

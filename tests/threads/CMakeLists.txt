@@ -1,1 +1,2 @@
-ripple_program(follow_threads DEPS agent_threads agent_owners)
+ripple_program(follow_threads DEPS threads_rig)
+ripple_python_test(witnesses CORES 2)

@@ -1,6 +1,5 @@
 #include "tests/threads/cost.h"
 
-#include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -10,26 +9,13 @@
 #include <map>
 #include <thread>
 
-#include "plumbing/base/descriptor.h"
+#include "tests/threads/rig/rig.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr int kRounds = 21;
 constexpr int kRepeats = 2000;  // whose events fit in the ring
-
-std::array<Descriptor, 2> ConnectOverLoopback() {
-  const Descriptor listener(socket(AF_INET, SOCK_STREAM, 0));
-  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  auto* general = reinterpret_cast<sockaddr*>(&address);
-  CheckSystem(bind(listener.get(), general, size), "binding");
-  CheckSystem(listen(listener.get(), 1), "listening");
-  CheckSystem(getsockname(listener.get(), general, &size), "finding the port");
-  Descriptor client(socket(AF_INET, SOCK_STREAM, 0));
-  CheckSystem(connect(client.get(), general, size), "connecting");
-  return {std::move(client), Descriptor(CheckSystem(accept(listener.get(), nullptr, nullptr), "accepting"))};
-}
 
 template <typename Work>
 double NanosecondsOf(Work work, int repeats = kRepeats) {

@@ -10,38 +10,15 @@
 #include <fstream>
 #include <iostream>
 
-#include "roles/agent/kernel/programs.h"
-#include "roles/agent/owners/inspector.h"
 #include "roles/agent/threads/linker.h"
 #include "roles/agent/threads/thread_hooks.h"
 #include "tests/threads/cost.h"
+#include "tests/threads/rig/rig.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr int kPollMilliseconds = 10;
-
-struct Processes {
-  FollowedProcess self;
-  std::vector<FollowedProcess> in_other_cgroups;
-};
-
-Processes ListProcesses() {
-  const Programs programs({});
-  Inspector inspector(programs.object());
-  std::vector<ProcessId> all;
-  do {
-    for (const ListedProcess& process : inspector.NextProcesses()) all.push_back(process.id);
-  } while (!inspector.HasListedAll());
-  inspector.Inspect(all.at(0), 0);
-  const ProcessId self =
-      *std::ranges::find_if(all, [&](const ProcessId& id) { return inspector.IsSelf(id); });
-  Processes processes{{1, self.task, self.started_ns}};
-  for (const ProcessId& id : all) {
-    if (id.cgroup != self.cgroup) processes.in_other_cgroups.push_back({1, id.task, id.started_ns});
-  }
-  return processes;
-}
 
 void Record(const std::string& path) {
   std::ofstream file(path, std::ios::binary);

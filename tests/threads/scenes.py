@@ -21,6 +21,7 @@ class Cell:
 WAITS = [
     Cell("light-0", "wait", 0, 25),
     Cell("busy-0", "wait", 0, 150, (10, 30), (10, 30)),
+    Cell("quick-0", "wait", 0, 25, (0, 0), (0, 0)),
     Cell("fresh-0", "wait", 0, 25, closes=True),
 ]
 WORK = [
@@ -54,10 +55,10 @@ class Runtime:
 
 
 JAVA = (
-    "java -Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Dhttp.maxConnections=100"
+    "java -Xmx256m -XX:+UseSerialGC -XX:-UsePerfData -XX:TieredStopAtLevel=1 -Dhttp.maxConnections=100"
     " -Dsun.net.httpserver.nodelay=true -Djava.util.concurrent.ForkJoinPool.common.parallelism=4 Server"
 )
-JAVAC = "javac -J-XX:TieredStopAtLevel=1 Server.java"
+JAVAC = "javac -J-XX:-UsePerfData -J-XX:TieredStopAtLevel=1 Server.java"
 GO_BUILD = "GO111MODULE=off GOPATH=/usr/share/gocode CGO_ENABLED=0 go build server.go"
 GUNICORN = "/usr/bin/gunicorn -k gthread --threads 32 --keep-alive 60 -b 127.0.0.1:8000 blocking"
 UWSGI = "uwsgi --plugin python3 -s /run/app.sock -w blocking -p 12 --lazy-apps --enable-threads -L"
@@ -80,6 +81,7 @@ RUNTIMES = {
     "grpc": Runtime(["./server grpc-server", "./server grpc-client"], TRUE, GO_BUILD),
     "gunicorn": Runtime([GUNICORN], TRUE + no_wait("forget timer")),
     "gunicorn-tls": Runtime([f"env CALL_BY_TLS=1 {GUNICORN}"], WAITS),
+    "gunicorn-grpc": Runtime(["./server grpc-server", f"env CALL_BY_GRPC=1 {GUNICORN}"], WAITS + WORK, GO_BUILD),
     "uwsgi": Runtime([UWSGI, FRONT], WAITS + WORK, TO_UWSGI),
     "php-fpm": Runtime([PHP, FRONT], WAITS + WORK, TO_PHP),
     "apache": Runtime([PHP, "apache2 -DFOREGROUND -f /run/apps/apache.conf"], WAITS + WORK),

@@ -1,6 +1,7 @@
 """A WSGI application whose paths are /MODE/WORK_US/ID. Run by itself, it is a queue's consumer instead."""
 
 import contextlib
+import functools
 import os
 import socket
 import threading
@@ -33,7 +34,18 @@ def forget(number: str, us: int) -> None:
         work(us)
 
 
+@functools.cache
+def relay() -> Callable[[bytes], object]:
+    import grpc  # it must not be loaded before a fork
+
+    method: Callable[[bytes], object] = grpc.insecure_channel("127.0.0.1:8001").unary_unary("/Lab/Get")
+    return method
+
+
 def serve(path: str) -> None:
+    if "CALL_BY_GRPC" in os.environ:
+        relay()(path.encode())
+        return work(int(path.split("/")[2]))
     _, mode, us, number = path.split("/")
     if mode in ("forget", "timer"):
         # The answer doesn't wait for B, but needs a lock that the work on B's reply takes.

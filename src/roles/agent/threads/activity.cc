@@ -15,28 +15,9 @@ constexpr Nanos kFallingAsleep = 20'000;
 constexpr Nanos kRounding = 1'100'000;
 // The same for a timerfd that is set again for the time that remains.
 constexpr Nanos kResetting = 50'000;
-constexpr size_t kMostIdlePlaces = 8;
+
+constexpr int kMostNaps = 16;
 constexpr size_t kMostTimers = 64;
-
-bool Coincide(Nanos a, Nanos b) { return std::abs(a - b) <= kSameMoment; }
-
-void Stir(const std::shared_ptr<Input>& input, Nanos now) {
-  Request* request = RequestOf(input);
-  if (request == nullptr) return;
-  if (request->stirs[0].input != input.get()) request->stirs[1] = request->stirs[0];
-  request->stirs[0] = {input.get(), now};
-}
-
-template <typename Actor>
-bool HandlesAnother(const Actor& actor, const std::shared_ptr<Input>& input) {
-  return IsOpen(actor.handles.get()) && actor.handles.get() != RequestOf(input);
-}
-
-template <typename Thread>
-void TakeUp(Thread& thread, const std::shared_ptr<Input>& input, Nanos sole_until = 0) {
-  thread.input = input;
-  thread.sole_until = thread.was_sole_until = sole_until;
-}
 
 }  // namespace
 
@@ -91,17 +72,18 @@ Activity::Thread& Activity::Find(uint32_t id) {
 
 Activity::Thread& Activity::Running(uint32_t id, Nanos now) {
   Thread& thread = Find(id);
-  if (!thread.awake && !IsRuntimesMonitor(thread)) {
+  if (!thread.awake && !thread.is_monitor) {
     burst_.until = 0;  // nothing that was seen woke it
     SetAwake(thread, true, now);
   }
-  if (IsAlone(now) && burst_.input && thread.input != burst_.input && !HandlesAnother(thread, burst_.input))
-    TakeUp(thread, burst_.input);
+  if (IsAlone(now) && burst_.input && thread.input != burst_.input && !thread.HandlesAnother(burst_.input))
+    thread.TakeUp(burst_.input);
   return thread;
 }
 
 Activity::Actor& Activity::ActorIn(const ThreadEvent& event, Thread& thread) {
   thread.uses_sockets = true;
+  thread.is_monitor = false;
   SetAwake(thread, true, event.time);
   if (event.goroutine == 0) return thread;
   is_go_ = true;
@@ -121,11 +103,11 @@ void Activity::SetAwake(Thread& thread, bool awake, Nanos now) {
 }
 
 bool Activity::IsInside(const Thread& thread, const Sleep& sleep) const {
-  if (is_go_ || sleep.kind == kSleepsInEpoll) return false;
+  if (is_go_) return false;
   // Whether the file is its own call's shows when it reads.
   if (sleep.kind == kSleepsOnOneFile) return true;
   if (std::ranges::find(thread.idle_places, sleep.stack) != thread.idle_places.end()) return false;
-  if (sleep.kind == kSleepsOnFiles) return thread.handles && !thread.idle_places.empty();
+  if (sleep.IsPoll()) return thread.handles && !thread.idle_places.empty();
   return sleep.stack + kIdleDepth < thread.least_deep;
 }
 
@@ -143,11 +125,13 @@ void Activity::GoToSleep(const ThreadEvent& event) {
   Sleep sleep{static_cast<SleepKind>(event.how), event.stack, event.time};
   if (thread.alarm_stack == event.stack) sleep.deadline = alarm;
   // Go's own timers never use nanosleep. Its monitor thread does, at up to 50 kHz, and runs no goroutine.
-  thread.naps |= sleep.kind == kSleepsForTime;
-  if (IsRuntimesMonitor(thread)) {
-    if (thread.awake) thread.sleep.deadline = kNever;
+  thread.naps = std::clamp(thread.naps + (sleep.kind == kSleepsForTime ? 2 : -1), -kMostNaps, kMostNaps);
+  thread.is_monitor = is_go_ && thread.naps > 2 && !thread.uses_sockets;
+  if (thread.is_monitor) {
+    thread.sleep.deadline = kNever;
     return SetAwake(thread, false, event.time);
   }
+  SetAwake(thread, true, event.time);
 
   Stir(thread.input, event.time);
   NoteSleep(thread, sleep);
@@ -155,7 +139,10 @@ void Activity::GoToSleep(const ThreadEvent& event) {
   // A thread that goes back to the sleep from which an input woke it was waiting for something else.
   const bool goes_on = sleep.inside && sleep.stack != thread.woken_from &&
                        (sleep.kind == kSleepsOnFutex || sleep.kind == kSleepsForTime);
-  if (!goes_on) thread.sole_until = thread.roused = 0;
+  if (!goes_on) {
+    thread.sole = {};
+    thread.roused = 0;
+  }
   if (sleep.deadline != kNever && std::abs(sleep.deadline - thread.timer.deadline) > kRounding)
     thread.timer = {sleep.deadline, event.time, thread.input};
   thread.sleep = sleep;
@@ -166,13 +153,13 @@ void Activity::Wake(const ThreadEvent& event) {
   const Nanos now = event.time;
   const Thread* waker = event.waker == 0 ? nullptr : &Running(event.waker, now);
   Thread& thread = Find(event.thread);
-  if (IsRuntimesMonitor(thread)) return;
+  if (thread.is_monitor) return;
   if (thread.awake || thread.sleep.began == 0) {
     // Its sleep was not seen: it had not quite begun, or it began before the following.
     thread.woken_early = thread.awake ? now : 0;
     thread.sleep = {static_cast<SleepKind>(event.how), event.stack, thread.woken_early};
     NoteSleep(thread, thread.sleep);
-    thread.sole_until = 0;
+    thread.sole = {};
   }
   if (waker != nullptr) {
     WakeByThread(thread, *waker, now);
@@ -187,8 +174,8 @@ void Activity::Wake(const ThreadEvent& event) {
     thread.roused = now;
     thread.roused_from = thread.sleep;
     thread.woken_from = thread.sleep.stack;
-    thread.sole_until = 0;
-    if (!thread.sleep.inside) TakeUp(thread, nullptr);
+    thread.sole = {};
+    if (!thread.sleep.inside) thread.TakeUp(nullptr);
   }
   SetAwake(thread, true, now);
 }
@@ -196,28 +183,31 @@ void Activity::Wake(const ThreadEvent& event) {
 void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
   const Sleep& sleep = thread.sleep;
   const std::shared_ptr<Input>& input = waker.input;
-  const Request* own = RequestOf(thread.input);
+  const Request* own = IsOpen(thread.handles.get()) ? thread.handles.get() : RequestOf(thread.input);
   const bool same_request = own != nullptr && own == RequestOf(input);
   // Python waits for its interpreter's lock with a short timeout.
   const bool polls_lock =
       !is_go_ && sleep.kind == kSleepsOnFutex && sleep.deadline - sleep.began <= kTimerMargin;
   const bool is_idle = (!sleep.inside || sleep.kind == kSleepsOnOneFile) && !polls_lock && !thread.handles;
   if (!same_request && IsOpen(own) && !is_idle) {
-    if (input && thread.handles && !polls_lock) input->strayed = true;
+    if (polls_lock) return;
+    if (input && thread.handles) input->strayed = true;
+    if (now - sleep.began > kSameMoment)
+      thread.TakeUp(thread.input);  // it may have waited for more than a lock
     return;
   }
 
-  const bool again = input == thread.input && thread.was_sole_until != 0;
-  const bool sole = GroundOf(waker, now) != Ground::kNone && (again || sleep.began < input->arrived) &&
+  const bool again = input == thread.input && thread.was_sole.until != 0;
+  const bool sole = GroundOf(waker, waker, now) != Ground::kNone && (again || sleep.began < input->arrived) &&
                     sleep.deadline > input->arrived + kTimerMargin;
-  if (!sole && same_request && now < thread.sole_until) return;
-  if (!sole) return TakeUp(thread, input);
+  if (!sole && same_request && now < thread.sole.until) return;
+  if (!sole) return thread.TakeUp(input);
   if (again && sleep.inside) {
-    thread.sole_until = thread.was_sole_until;
+    thread.sole = thread.was_sole;
     return;
   }
   const bool in_job = sleep.inside && same_request && !is_idle;
-  TakeUp(thread, input, in_job ? kNever : EndOfBriefRun(sleep, now));
+  thread.TakeUp(input, SoleAfter(sleep, now, in_job));
   thread.woken_from = sleep.stack;
 }
 
@@ -237,7 +227,7 @@ void Activity::WakeByTimer(Thread& thread, const Timer& timer, Nanos now) {
     request->timer_set = std::min(request->timer_set, timer.set);
     request->timer_fired = now;
   }
-  if (!thread.sleep.inside && timer.input != thread.input) TakeUp(thread, timer.input);
+  if (!thread.sleep.inside && timer.input != thread.input) thread.TakeUp(timer.input);
 }
 
 void Activity::SetTimer(const ThreadEvent& event) {
@@ -261,140 +251,19 @@ Nanos Activity::FirstTimer() {
   return first;
 }
 
-Nanos Activity::EndOfBriefRun(const Sleep& sleep, Nanos woken) {
-  return std::clamp<Nanos>(std::min(sleep.deadline, FirstTimer()) - kTimerMargin, 0, woken + kBriefRun);
+Activity::Sole Activity::SoleAfter(const Sleep& sleep, Nanos woken, bool in_job) {
+  const Nanos timer = sleep.kind == kSleepsOnFutex && in_job ? kNever : FirstTimer();
+  const Nanos until = std::max<Nanos>(std::min(sleep.deadline, timer) - kTimerMargin, 0);
+  return in_job ? Sole{until, Ground::kJob} : Sole{std::min(until, woken + kBriefRun), Ground::kFirm};
 }
 
 void Activity::ReadPipe(const ThreadEvent& event) {
   const auto pipe = pipes_.find(event.object);
   if (pipe == pipes_.end()) return ReadOther(event);
   Thread& thread = Running(event.thread, event.time);
-  if (thread.input == pipe->second || HandlesAnother(thread, pipe->second)) return;
+  if (thread.input == pipe->second || thread.HandlesAnother(pipe->second)) return;
   thread.roused = 0;
-  TakeUp(thread, pipe->second);
-}
-
-void Activity::ReadOther(const ThreadEvent& event) {
-  burst_.until = 0;
-  Thread& thread = Running(event.thread, event.time);
-  thread.roused = 0;
-  thread.sole_until = thread.was_sole_until = 0;
-}
-
-void Activity::PassOver(const ThreadEvent& event) {
-  Thread& thread = Running(event.thread, event.time);
-  if (event.kind != kSocketReads || thread.roused <= burst_.began || !Coincide(thread.roused, event.instant))
-    return;
-  thread.roused = 0;
-  --burst_.stirrings;
-}
-
-Nanos Activity::Arrival(const ThreadEvent& read, Nanos stamp) {
-  const Nanos roused = Find(read.thread).roused;
-  if (stamp == 0) return roused != 0 ? roused : read.time;
-  // The stamp is that of the message's last packet so far.
-  return Coincide(roused, stamp) ? std::min(roused, stamp) : stamp;
-}
-
-bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input, bool own_call) {
-  Thread& thread = Running(read.thread, read.time);
-  Actor& actor = ActorIn(read, thread);
-  if (!burst_.input && Coincide(burst_.began, input->arrived) && asleep_since_ < input->arrived) {
-    burst_.input = input;
-  } else if (burst_.input != input) {
-    burst_.until = 0;
-  }
-  if (actor.handles != input->request) actor.handles = nullptr;
-  Stir(input, read.time);
-
-  const Sleep& sleep = thread.roused_from;
-  const Nanos roused = std::exchange(thread.roused, 0);
-  const bool woke = Coincide(roused, input->arrived) && sleep.began < input->arrived;
-  bool blocked = false;
-  if (woke) {
-    const bool in_job = own_call && sleep.inside && sleep.deadline > roused + kTimerMargin &&
-                        (sleep.kind == kSleepsOnOneFile || sleep.kind == kSleepsOnFiles);
-    TakeUp(thread, input, in_job ? kNever : EndOfBriefRun(sleep, roused));
-    blocked = in_job && sleep.kind == kSleepsOnOneFile;
-  } else if (thread.input != input) {
-    TakeUp(thread, input);
-  }
-  if (read.goroutine != 0) {
-    auto& goroutine = static_cast<Goroutine&>(actor);
-    blocked = own_call && std::exchange(goroutine.awaited, 0) == read.object;
-    goroutine.input = input;
-  }
-  if (blocked && actor.handles) input->blocked_reader = actor.handles->reader_blocked = true;
-  return woke;
-}
-
-void Activity::ReadRequest(const ThreadEvent& read, const std::shared_ptr<Input>& input) {
-  Read(read, input, false);
-  Thread& thread = Find(read.thread);
-  ActorIn(read, thread).handles = input->request;
-  input->request->taken_over = taken_over_;
-  // A loop is found in its poll. A pool's thread may have waited for locks since it left its place.
-  const uint64_t between = std::exchange(thread.least_deep_since_answer, 0);
-  const uint64_t place = thread.sleep.kind == kSleepsOnFiles ? thread.sleep.stack : between;
-  auto& places = thread.idle_places;
-  if (between == 0 || std::ranges::find(places, place) != places.end()) return;
-  if (places.size() == kMostIdlePlaces) places.erase(places.begin());
-  places.push_back(place);
-}
-
-bool Activity::HasRival(const Input& input) const {
-  const Request* request = input.request.get();
-  const Request::Stir& other = request->stirs[request->stirs[0].input == &input ? 1 : 0];
-  return other.at > input.arrived || std::ranges::any_of(awake_, [&](const Thread* thread) {
-           return RequestOf(thread->input) == request && thread->input.get() != &input;
-         });
-}
-
-Ground Activity::GroundOf(const Actor& actor, Nanos now) const {
-  const Input* input = actor.input.get();
-  if (input == nullptr || !input->request) return Ground::kNone;
-  if (burst_.input == actor.input && IsAlone(now + kTimerMargin)) return Ground::kFirm;
-  if (now < actor.sole_until && !HasRival(*input))
-    return actor.sole_until == kNever ? Ground::kJob : Ground::kFirm;
-  const bool in_order = input->blocked_reader && actor.handles == input->request;
-  return in_order && !input->request->TimerSpans(input->arrived) ? Ground::kJob : Ground::kNone;
-}
-
-Step Activity::Send(const ThreadEvent& send) {
-  Thread& thread = Running(send.thread, send.time);
-  Actor& actor = ActorIn(send, thread);
-  thread.roused = 0;
-  // The kernel doesn't see one goroutine wake another, but the woken one mostly runs next on the same thread.
-  if (&actor != &thread && IsOpen(RequestOf(actor.input))) {
-    if (RequestOf(thread.input) == RequestOf(actor.input) && thread.input->arrived >= actor.input->arrived) {
-      actor.input = thread.input;
-    } else {
-      TakeUp(thread, actor.input);
-    }
-  }
-  Stir(thread.input, send.time);
-  return {thread.input, GroundOf({thread.input, thread.sole_until, actor.handles}, send.time)};
-}
-
-Step Activity::SendFirst(const ThreadEvent& send, const Step& dial, Nanos dialled) {
-  if (dialled < burst_.began) burst_.until = 0;  // the handshake's end came from outside
-  Step step = Send(send);
-  if (step.input == dial.input) return {step.input, std::max(step.ground, dial.ground)};
-  Thread& thread = Find(send.thread);
-  if (HandlesAnother(ActorIn(send, thread), dial.input) || (step.input && !IsOpen(RequestOf(dial.input))))
-    return step;
-  TakeUp(thread, dial.input);
-  return dial;
-}
-
-void Activity::NoteAnswer(const ThreadEvent& send, Request& request) {
-  if (request.reader_blocked && request.reader != ActorOf(send) && request.carrier != Carrier::kDelivery)
-    *taken_over_ = send.time;
-  Thread& thread = Find(send.thread);
-  thread.least_deep_since_answer = 0;
-  Actor& actor = ActorIn(send, thread);
-  request.in_program_order = actor.handles.get() == &request;
-  if (request.in_program_order) actor.handles = nullptr;
+  thread.TakeUp(pipe->second);
 }
 
 }  // namespace ripplemap::threads

@@ -30,6 +30,14 @@
 
 namespace ripplemap::threads {
 
+// The last send before a reply.
+struct Call {
+  Step step;
+  uint64_t sender = 0;
+  Nanos sent = 0;
+  bool blocks = false;  // on this socket, a caller has slept for its own reply alone
+};
+
 // Each method takes the event that it is about. Events must come in order, with none missing.
 class Activity {
  public:
@@ -42,8 +50,8 @@ class Activity {
 
   // When the message that was read had come, if the kernel's stamp is `stamp`, or 0 if there is none.
   Nanos Arrival(const ThreadEvent& read, Nanos stamp);
-  // Returns whether the input woke the reader. `own_call` says that the reader sent the call.
-  bool Read(const ThreadEvent& read, const std::shared_ptr<Input>& input, bool own_call);
+  // Returns whether the input woke the reader. `call` is null unless it is a reply to one.
+  bool Read(const ThreadEvent& read, const std::shared_ptr<Input>& input, Call* call = nullptr);
   // The same for a request's first piece. Its reader becomes its handler.
   void ReadRequest(const ThreadEvent& read, const std::shared_ptr<Input>& input);
   // For what carries no request on, such as the end of a connection.
@@ -52,8 +60,8 @@ class Activity {
   void PassOver(const ThreadEvent& event);
 
   Step Send(const ThreadEvent& send);
-  // For a connection's first send, which waited for the handshake that `dial` began at `dialled`.
-  Step SendFirst(const ThreadEvent& send, const Step& dial, Nanos dialled);
+  // For a connection's first send, which waited for the handshake that `dial` began.
+  Step SendFirst(const ThreadEvent& send, const Call& dial);
   // After Send(), for a request that it answers. Says in that whether the answer came in program order.
   void NoteAnswer(const ThreadEvent& send, Request& request);
 
@@ -66,6 +74,14 @@ class Activity {
     Nanos began = 0;
     Nanos deadline = kNever;
     bool inside = false;  // of a job
+
+    bool IsPoll() const { return kind == kSleepsOnFiles || kind == kSleepsInEpoll; }
+  };
+
+  // Until when a thread's input is the sole cause of what it does, if there is no rival.
+  struct Sole {
+    Nanos until = 0;
+    Ground ground = Ground::kNone;
   };
 
   struct Timer {
@@ -77,8 +93,13 @@ class Activity {
   // A thread or a goroutine.
   struct Actor {
     std::shared_ptr<Input> input;
-    Nanos sole_until = 0;
+
     std::shared_ptr<Request> handles;  // it read this request, and has not left its job
+    Nanos last_sent = 0;
+
+    bool HandlesAnother(const std::shared_ptr<Input>& other) const {
+      return IsOpen(handles.get()) && handles.get() != RequestOf(other);
+    }
   };
 
   struct Goroutine : Actor {
@@ -87,20 +108,29 @@ class Activity {
 
   struct Thread : Actor {
     bool awake = false;
-    Sleep sleep;               // its latest
-    Sleep roused_from;         // the one that something outside the process last ended
-    Nanos roused = 0;          // when that was, if it has neither read nor sent since
-    Nanos woken_early = 0;     // before it had quite gone to sleep
-    Nanos was_sole_until = 0;  // for this input, before it slept again
-    uint64_t woken_from = 0;   // the place from which this input woke it
+    Sole sole;
+    Sole was_sole;                     // for this input, before it slept again
+    std::shared_ptr<Input> set_aside;  // its own, while it reads for other handlers
+    Sleep sleep;                       // its latest
+    Sleep roused_from;                 // the one that something outside the process last ended
+    Nanos roused = 0;                  // when that was, if it has neither read nor sent since
+    Nanos woken_early = 0;             // before it had quite gone to sleep
+
+    uint64_t woken_from = 0;  // the place from which this input woke it
     uint64_t alarm_stack = 0;
     Nanos alarm = kNever;
     Timer timer;  // the one for which it last slept
     uint64_t least_deep = 0;
     uint64_t least_deep_since_answer = 0;
     absl::InlinedVector<uint64_t, 4> idle_places;
-    bool naps = false;
+    int naps = 0;  // grows if over a third of its sleeps are for a time
     bool uses_sockets = false;
+    bool is_monitor = false;  // of Go's runtime. It counts as always asleep
+
+    void TakeUp(const std::shared_ptr<Input>& next, Sole how = {0, Ground::kNone}) {
+      input = next;
+      sole = was_sole = how;
+    }
   };
 
   // The time since something outside last woke a process that was wholly asleep.
@@ -115,7 +145,7 @@ class Activity {
   Thread& Running(uint32_t id, Nanos now);
   Actor& ActorIn(const ThreadEvent& event, Thread& thread);
   void SetAwake(Thread& thread, bool awake, Nanos now);
-  bool IsRuntimesMonitor(const Thread& thread) const { return is_go_ && thread.naps && !thread.uses_sockets; }
+
   bool IsInside(const Thread& thread, const Sleep& sleep) const;
   void NoteSleep(Thread& thread, Sleep& sleep) const;
   void GoToSleep(const ThreadEvent& event);
@@ -127,8 +157,9 @@ class Activity {
   void SetTimer(const ThreadEvent& event);
   void ReadPipe(const ThreadEvent& event);
   Nanos FirstTimer();
-  Nanos EndOfBriefRun(const Sleep& sleep, Nanos woken);
-  Ground GroundOf(const Actor& actor, Nanos now) const;
+  Sole SoleAfter(const Sleep& sleep, Nanos woken, bool in_job);
+  void ReadInBurst(const Thread& thread, const std::shared_ptr<Input>& input, const Call* call);
+  Ground GroundOf(const Thread& thread, const Actor& actor, Nanos now) const;
   bool HasRival(const Input& input) const;
 
   absl::flat_hash_map<uint32_t, std::unique_ptr<Thread>> threads_;

@@ -82,6 +82,11 @@ struct Input {
   Nanos arrived = 0;                 // of the latest piece
   bool blocked_reader = false;       // the request's reader made the call, and slept on its socket alone
 
+  bool overlapped = false;  // other requests' calls were open on its socket, and may have been answered first
+  // It came before the process slept again, so it shares the ground of what set its call off, and has none
+  // itself.
+  bool came_at_once = false;
+
   // What the walk back from an answer found.
   bool linked = false;
   Ground ground = Ground::kNone;
@@ -91,6 +96,15 @@ struct Input {
 inline Request* RequestOf(const std::shared_ptr<Input>& input) {
   return input ? input->request.get() : nullptr;
 }
+inline bool Coincide(Nanos a, Nanos b) { return a - b <= kSameMoment && b - a <= kSameMoment; }
 inline bool IsOpen(const Request* request) { return request != nullptr && request->IsOpen(); }
+
+// Notes that a thread is working on the input.
+inline void Stir(const std::shared_ptr<Input>& input, Nanos now) {
+  Request* request = RequestOf(input);
+  if (request == nullptr) return;
+  if (request->stirs[0].input != input.get()) request->stirs[1] = request->stirs[0];
+  request->stirs[0] = {input.get(), now};
+}
 
 }  // namespace ripplemap::threads

@@ -48,7 +48,7 @@ void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
       continue;
     }
     reply->linked = true;
-    reply->ground = ground;
+    reply->ground = reply->came_at_once ? Ground::kNone : ground;
     ground = std::min(ground, reply->call.ground);
   }
 }
@@ -59,6 +59,7 @@ Witness WitnessOf(const Input& reply, Nanos read) {
     const bool is_sure = request.last_answered < read && !request.muddled && !reply.strayed;
     return is_sure ? Witness::kIgnored : Witness::kUnknown;
   }
+  if (reply.overlapped && reply.strayed) return Witness::kUnknown;
   const bool in_order = reply.blocked_reader && request.in_program_order;
   const bool by_job = reply.ground == Ground::kJob || (in_order && !request.TimerSpans(reply.arrived));
   if (reply.ground == Ground::kFirm || (by_job && *request.taken_over < read - kDistrust))
@@ -164,7 +165,7 @@ void Linker::ReadRequest(Process& process, Socket& socket, const ThreadEvent& re
       IsOpen(last) && (!last->has_calls || arrived - socket.input->arrived < kSameMoment ||
                        (last->reader_blocked && last->reader == Activity::ActorOf(read)))) {
     socket.input->arrived = arrived;
-    activity.Read(read, socket.input, false);
+    activity.Read(read, socket.input);
     return;
   }
   const bool may_end_handshake = ++socket.turns == 2 && read.how == kTcpServer && socket.requests.empty() &&
@@ -227,7 +228,7 @@ void Linker::SendAnswer(Process& process, Socket& socket, const ThreadEvent& sen
 
 void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send) {
   const std::optional<Call> dial = std::exchange(socket.dial, std::nullopt);
-  Call call{dial ? process.activity.SendFirst(send, dial->step, dial->sent) : process.activity.Send(send),
+  Call call{dial ? process.activity.SendFirst(send, *dial) : process.activity.Send(send),
             Activity::ActorOf(send), send.time};
   Answer(process, socket, send, call.step, send.name);
   Request* request = RequestOf(call.step.input);
@@ -258,11 +259,12 @@ void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send)
 
 void Linker::BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived) {
   const Nanos last = socket.input ? socket.input->arrived : 0;
-  socket.replied = {};
+  const bool blocks = std::exchange(socket.replied, {}).blocks;
   if (!socket.calls.empty()) {
     socket.replied = std::move(socket.calls.front());
     socket.calls.erase(socket.calls.begin());
   }
+  socket.replied.blocks = blocks;
   socket.pieces = 0;
   const Step& step = socket.replied.step;
   const Request* request = RequestOf(step.input);
@@ -273,6 +275,7 @@ void Linker::BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived) 
     Open(socket, read, Carrier::kDelivery);
   } else if (request != nullptr) {
     socket.input = std::make_shared<Input>(Input{step.input->request, step, step.input->depth + 1});
+    socket.input->overlapped = !socket.calls.empty();
   } else {
     socket.input = std::make_shared<Input>();
   }
@@ -308,8 +311,7 @@ void Linker::ReadReply(Process& process, Socket& socket, const ThreadEvent& read
 
   if (!goes_on && OwnRequest(socket.input) != nullptr)
     return process.activity.ReadRequest(read, socket.input);
-  const bool woke =
-      process.activity.Read(read, socket.input, socket.replied.sender == Activity::ActorOf(read));
+  const bool woke = process.activity.Read(read, socket.input, &socket.replied);
   if (!goes_on && socket.input->depth != 0 && ++socket.pieces <= kMostPieces && row.reply != 0)
     List(socket, read, row, woke);
 }

@@ -48,12 +48,6 @@ class Linker {
   uint64_t gaps() const { return gaps_; }
 
  private:
-  struct Call {
-    Step step;
-    uint64_t sender = 0;
-    Nanos sent = 0;
-  };
-
   // Passes over HTTP/2's pings and window updates, on a connection that has shown a ping with its answer.
   struct ControlFrames {
     bool Match(const ThreadEvent& event);

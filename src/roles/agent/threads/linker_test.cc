@@ -259,9 +259,54 @@ TEST_F(LoopTest, GoesOnThroughATimerFdThatTheReplySet) {
 TEST_F(LoopTest, AWeakLaterStepWeakensTheEarlierCall) {
   PlayUntilTheWork();
   Send(kMain, kC);
+  KeepBusy();
   Pass(3);
   Read(kMain, kC);
   EXPECT_EQ(AnswerAfter(0), kLinked);
+}
+
+TEST_F(LoopTest, ALaterReplyThatComesAtOnceIsNothingNew) {
+  PlayUntilTheWork();
+  Send(kMain, kC);
+  Read(kMain, kC);
+  EXPECT_EQ(AnswerAfter(20), kReleased);
+  EXPECT_EQ(WitnessOf(kC), kLinked);
+}
+
+TEST_F(LinkerTest, ACallerThatHasBlockedOnASocketWouldDoSoAgain) {
+  KeepBusy();
+  BeginInPool();
+  Block(kMain, kB);
+  Send(kMain, kClient);
+  BeginInPool();
+  for (const uint64_t callee : {kB, kC}) {
+    Send(kMain, callee);
+    Read(kMain, callee);
+  }
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kReleased);
+  EXPECT_EQ(WitnessOf(kC), kLinked);
+}
+
+TEST_F(LinkerTest, GosMonitorLeavesAProcessAlone) {
+  goroutine_ = 0xc000;
+  const auto nap = [&] {
+    Wake(kWorker);
+    Sleep(kWorker, kSleepsForTime, kPool, 1);
+  };
+  nap();
+  BeginInLoop();
+  nap();
+  nap();
+  goroutine_ = 0xd000;
+  Send(kMain, kB);
+  Loop();
+  Receive(kMain, kB);
+  nap();
+  Pass(20);
+  goroutine_ = 0xc000;
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kReleased);
 }
 
 TEST_F(LoopTest, LostEventsLeaveNoWitness) {

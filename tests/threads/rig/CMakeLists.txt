@@ -1,0 +1,1 @@
+ripple_library(threads_rig DEPS agent_owners agent_threads)

@@ -1,0 +1,58 @@
+"""A short run of the lab: true waits are mostly released, and calls that nobody awaits are not."""
+
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+import lab
+from lab import LINKED, RELEASED, Score
+
+SECONDS = 3
+
+
+def play(runtime: str, cells: str) -> dict[str, Score]:
+    with tempfile.TemporaryDirectory() as out:
+        lab.run(sys.executable, "-B", lab.__file__, "record", out, runtime, "--cells", cells, "--seconds", SECONDS)
+        scores = [lab.score(truth) for truth in Path(out).glob("*.truth")]
+    return {score.cell.name: score for score in scores}
+
+
+class WitnessesTest(unittest.TestCase):
+    def check(self, runtime: str, least: dict[str, float], false: str = "", callees: str = "B C") -> None:
+        """`least` has the share of calls that each true cell must have released."""
+        false_cells = [f"false-{mode}" for mode in false.split()]
+        scores = play(runtime, f"^({'|'.join([*least, *false_cells])})$")
+        for name, share in least.items():
+            for callee in callees.split():
+                self.assertGreaterEqual(scores[name].share(callee, RELEASED), share, (name, callee))
+        for name in false_cells:
+            self.assertGreater(scores[name].share("B", LINKED), 0.1, f"{name} would fool no link")
+        for name, score in scores.items():
+            # A wrong witness may come by chance. A rule that is fooled gives dozens.
+            self.assertLessEqual(score.false_releases() + score.misplaced, 2, name)
+
+    def test_python_threads(self) -> None:
+        self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.6, "parallel-5": 0.05}, "timer")
+
+    def test_java_with_a_client_whose_own_threads_read(self) -> None:
+        self.check("java-sync", {"light-20": 0.1}, "timer single any")
+
+    def test_go(self) -> None:
+        self.check("go-http", {"light-0": 0.2}, "forget timer compute")
+
+    def test_node(self) -> None:
+        self.check("node", {"light-0": 0.2, "light-20": 0.05}, "timer commit compute")
+
+    def test_a_loop_with_a_timerfd(self) -> None:
+        self.check("timerfd", {}, "timer")
+
+    def test_both_ends_of_a_unix_socket(self) -> None:
+        self.check("php-fpm", {"light-20": 0.5}, callees="B C inner")
+
+    def test_a_consumer(self) -> None:
+        self.check("consumer", {"light-0": 0.4})
+
+
+if __name__ == "__main__":
+    unittest.main()
