@@ -52,12 +52,14 @@ class Driver:
         callee = "BCFG"[writer.get_extra_info("sockname")[1] % 10 - 1]
         with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
             while call := await reader.readuntil(b"\r\n\r\n"):
-                await asyncio.sleep(random.uniform(*self.cell.c_ms if callee == "C" else self.cell.b_ms) / 1000)
+                latencies = self.cell.c_ms if callee == "C" else self.cell.b_ms
+                await asyncio.sleep(random.uniform(*latencies) / 1000)
                 if writer.is_closing():
                     return
                 request = int(call.split()[1].rpartition(b"/")[2])
                 self.truth.replies.append((next_name(writer, SEND_QUEUE), callee, request))
-                head = b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n" + b"Connection: close\r\n" * self.cell.closes
+                head = b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n"
+                head += b"Connection: close\r\n" if self.cell.closes else b""
                 writer.write(head + (b"\r\n" if call.startswith(b"HEAD") else b"\r\ndone"))
                 if self.cell.closes:
                     return

@@ -75,11 +75,10 @@ def score(stem: Path) -> Score:
         result.calls[callee] += 1
         if row := rows.get(name):
             result.witnesses[callee][row.witness] += 1
-            answer = rows.get(row.answer, row)
-            first, end = truth.answers.get(request, (0, 0))
-            is_own = (answer.answer - first) % 2**32 < (end - first) % 2**32
-            is_final = answer.witness == RELEASED and answer.request != 1 and end != 0
-            result.misplaced += row.witness == RELEASED and is_final and not is_own and (not inner or answer != row)
+            last = rows.get(row.answer) if inner else row
+            if last and row.witness == last.witness == RELEASED and request in truth.answers:
+                first, end = truth.answers[request]
+                result.misplaced += (last.answer - first) % 2**32 >= (end - first) % 2**32
     return result
 
 
@@ -104,7 +103,8 @@ async def play(out: Path, name: str, cells: list[Cell], seconds: float) -> None:
     await driver.listen()
     with open(out / f"{name}.log", "w") as log:
         for command in runtime.commands:
-            subprocess.Popen([*in_cgroup(CGROUPS / "service"), *command.split()], cwd=APPS, stdout=log, stderr=log)
+            words = [*in_cgroup(CGROUPS / "service"), *command.split()]
+            subprocess.Popen(words, cwd=APPS, stdout=log, stderr=log)
     warming = replace(runtime.cells[0], work_ms=0, rate=100)
     async with asyncio.timeout(START_TIMEOUT_S):
         while not driver.truth.answers:
@@ -142,7 +142,7 @@ def record(out: Path, name: str, pattern: str, seconds: float) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("command", choices=["list", "record", "score"])
     parser.add_argument("out", nargs="?", type=Path, default=Path("build/threads-lab"))
     parser.add_argument("runtime", nargs="?", choices=RUNTIMES, default="node")

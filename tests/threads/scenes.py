@@ -3,7 +3,7 @@
 A service gets requests for /MODE/WORK_US/ID, and calls B, C, F and G. Nothing waits for F or G.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 
 @dataclass(frozen=True)
@@ -41,8 +41,8 @@ def no_wait(modes: str) -> list[Cell]:
 
 # With no work, the reply and what lets the answer go share a turn of the loop.
 SAME_TURN = [
-    replace(no_wait("forget")[0], name="false-forget-0", work_ms=0, rate=100, b_ms=(2.9, 3.1), c_ms=(2.9, 3.1)),
-    replace(no_wait("timer")[0], name="false-timer-0", work_ms=0, rate=100, b_ms=(7, 8.5)),
+    Cell("false-forget-0", "forget", 0, 100, (2.9, 3.1), (2.9, 3.1), "C"),
+    Cell("false-timer-0", "timer", 0, 100, (7, 8.5), awaited="C"),
 ]
 
 
@@ -81,7 +81,9 @@ RUNTIMES = {
     "grpc": Runtime(["./server grpc-server", "./server grpc-client"], TRUE, GO_BUILD),
     "gunicorn": Runtime([GUNICORN], TRUE + no_wait("forget timer")),
     "gunicorn-tls": Runtime([f"env CALL_BY_TLS=1 {GUNICORN}"], WAITS),
-    "gunicorn-grpc": Runtime(["./server grpc-server", f"env CALL_BY_GRPC=1 {GUNICORN}"], WAITS + WORK, GO_BUILD),
+    "gunicorn-grpc": Runtime(
+        ["./server grpc-server", f"env CALL_BY_GRPC=1 {GUNICORN}"], WAITS + WORK, GO_BUILD
+    ),
     "uwsgi": Runtime([UWSGI, FRONT], WAITS + WORK, TO_UWSGI),
     "php-fpm": Runtime([PHP, FRONT], WAITS + WORK, TO_PHP),
     "apache": Runtime([PHP, "apache2 -DFOREGROUND -f /run/apps/apache.conf"], WAITS + WORK),

@@ -13,7 +13,8 @@ SECONDS = 3
 
 def play(runtime: str, cells: str) -> dict[str, Score]:
     with tempfile.TemporaryDirectory() as out:
-        lab.run(sys.executable, "-B", lab.__file__, "record", out, runtime, "--cells", cells, "--seconds", SECONDS)
+        options = ["--cells", cells, "--seconds", SECONDS]
+        lab.run(sys.executable, "-B", lab.__file__, "record", out, runtime, *options)
         scores = [lab.score(truth) for truth in Path(out).glob("*.truth")]
     return {score.cell.name: score for score in scores}
 

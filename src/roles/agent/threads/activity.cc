@@ -57,6 +57,9 @@ void Activity::Add(const ThreadEvent& event) {
       ActorIn(event, Running(event.thread, event.time));
       Goroutine& goroutine = goroutines_[event.goroutine];
       goroutine.awaited = event.object;
+      if (const Request* own = goroutine.handles.get();
+          own != nullptr && own->has_calls && own->socket == event.object)
+        goroutine.handles = nullptr;
       return;
     }
     default:
@@ -104,9 +107,12 @@ void Activity::SetAwake(Thread& thread, bool awake, Nanos now) {
 
 bool Activity::IsInside(const Thread& thread, const Sleep& sleep) const {
   if (is_go_) return false;
-  // Whether the file is its own call's shows when it reads.
-  if (sleep.kind == kSleepsOnOneFile) return true;
-  if (std::ranges::find(thread.idle_places, sleep.stack) != thread.idle_places.end()) return false;
+  const bool is_idle_place = std::ranges::find(thread.idle_places, sleep.stack) != thread.idle_places.end();
+  // Whether the file is its own call's shows when it reads. Python may wait for both at one depth.
+  if (sleep.kind == kSleepsOnOneFile)
+    return !is_idle_place || thread.last_sent > thread.last_read ||
+           (thread.handles && !thread.handles->has_calls);
+  if (is_idle_place) return false;
   if (sleep.IsPoll()) return thread.handles && !thread.idle_places.empty();
   return sleep.stack + kIdleDepth < thread.least_deep;
 }

@@ -113,8 +113,9 @@ class Activity {
     std::shared_ptr<Input> set_aside;  // its own, while it reads for other handlers
     Sleep sleep;                       // its latest
     Sleep roused_from;                 // the one that something outside the process last ended
-    Nanos roused = 0;                  // when that was, if it has neither read nor sent since
-    Nanos woken_early = 0;             // before it had quite gone to sleep
+    Nanos last_read = 0;
+    Nanos roused = 0;       // when that was, if it has neither read nor sent since
+    Nanos woken_early = 0;  // before it had quite gone to sleep
 
     uint64_t woken_from = 0;  // the place from which this input woke it
     uint64_t alarm_stack = 0;

@@ -8,6 +8,8 @@ namespace ripplemap::threads {
 namespace {
 
 constexpr size_t kMostIdlePlaces = 8;
+// A caller with less time left may do without the reply, and so be quicker than the work on it would be.
+constexpr Nanos kPatience = 50'000'000;
 
 }  // namespace
 
@@ -66,22 +68,23 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
   const bool woke = Coincide(roused, input->arrived) && sleep.began < input->arrived;
   const bool is_own = call != nullptr && call->sender == ActorOf(read) && !actor.HandlesAnother(input);
   // A reply can come before its caller sleeps. The socket's earlier calls tell whether it would have.
-  bool blocked = is_own && call->blocks && !woke && actor.last_sent == call->sent &&
-                 call->sent <= input->arrived && (thread.sleep.began < call->sent || !thread.sleep.IsPoll());
+  bool blocked = is_own && call->blocks && actor.last_sent == call->sent && call->sent <= input->arrived &&
+                 read.time - input->arrived < kBriefRun;
   if (woke) {
     const bool in_job = is_own && sleep.inside && (sleep.kind == kSleepsOnOneFile || sleep.IsPoll());
     thread.TakeUp(input, SoleAfter(sleep, roused, in_job));
-    blocked = in_job && sleep.kind == kSleepsOnOneFile && sleep.deadline > roused + kTimerMargin;
+    blocked = in_job && sleep.kind == kSleepsOnOneFile && sleep.deadline > roused + kPatience;
+    if (is_own && read.goroutine == 0) call->blocks = blocked;
   } else if (thread.input != input) {
     thread.TakeUp(input);
   }
   if (read.goroutine != 0) {
     auto& goroutine = static_cast<Goroutine&>(actor);
     const bool found_empty = std::exchange(goroutine.awaited, 0) == read.object;
-    blocked = is_own && (found_empty || (call->blocks && actor.last_sent == call->sent));
+    blocked = is_own && (found_empty || actor.last_sent == call->sent);  // Go has no read that doesn't block
     goroutine.input = input;
   }
-  if (blocked) call->blocks = true;
+  thread.last_read = read.time;
   if (blocked && actor.handles) input->blocked_reader = actor.handles->reader_blocked = true;
   return woke;
 }
@@ -93,7 +96,8 @@ void Activity::ReadRequest(const ThreadEvent& read, const std::shared_ptr<Input>
   input->request->taken_over = taken_over_;
   // A loop is found in its poll. A pool's thread may have waited for locks since it left its place.
   const uint64_t between = std::exchange(thread.least_deep_since_answer, 0);
-  const uint64_t place = thread.sleep.IsPoll() ? thread.sleep.stack : between;
+  const uint64_t place =
+      thread.sleep.IsPoll() || thread.sleep.kind == kSleepsOnOneFile ? thread.sleep.stack : between;
   auto& places = thread.idle_places;
   if (between == 0 || std::ranges::find(places, place) != places.end()) return;
   if (places.size() == kMostIdlePlaces) places.erase(places.begin());

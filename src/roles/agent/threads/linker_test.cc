@@ -108,6 +108,28 @@ TEST_F(LinkerTest, AHandlerThatBlocksIsReleasedByEachOfItsCalls) {
                                       .closed = true}));
 }
 
+TEST_F(LinkerTest, AHandlerThatSoonGivesUpMayBeQuickerWithoutTheReply) {
+  BeginInPool();
+  Send(kMain, kB);
+  Sleep(kMain, kSleepsOnOneFile, kDeep, 12);
+  Receive(kMain, kB);
+  Pass(10);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kLinked);
+}
+
+TEST_F(LinkerTest, AHandlerThatWaitsForTheNextRequestHasLeftItsJob) {
+  Sleep(kMain, kSleepsOnOneFile, kPool);
+  Receive(kMain, kClient);
+  Block(kMain, kB);
+  Sleep(kMain, kSleepsOnOneFile, kPool);
+  Pass(500);
+  Wake(kMain);
+  Send(kMain, kClient);  // a heartbeat
+  EXPECT_EQ(WitnessOf(kB), kUnknown);
+  EXPECT_FALSE(Rows().at(kB).closed);
+}
+
 TEST_F(LinkerTest, ATimerThatTheRequestSetIsARival) {
   BeginInPool();
   Wake(kHelper, kMain);
