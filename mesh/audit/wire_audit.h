@@ -89,7 +89,8 @@ class WireAudit {
     uint32_t handshake_turns = 0;  // each is as long as a request
   };
 
-  // The host's services, by port.
+  // The host's services by port, and those with no agent whose calls it holds. Each of the latter has 2% of
+  // this host's calls.
   explicit WireAudit(std::map<uint16_t, Protocol> services) : services_(std::move(services)) {}
 
   // Every packet to or from those services, in order, from a capture at either end of the wire. One at the

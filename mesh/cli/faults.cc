@@ -79,6 +79,12 @@ void AddFaultsCommand(CLI::App& app) {
       ->add_option("--upgrade-from", options->older_program,
                    "Start with this older ripplemap, and upgrade under faults")
       ->check(CLI::ExistingFile);
+  faults
+      ->add_option("--no-agent", options->no_agent,
+                   "Have the catalog say in turn that this host has no agent, and that it has one")
+      ->excludes("--upgrade-from");
+  faults->add_option("--holder-seconds", options->holder_seconds, "How long each of those turns lasts")
+      ->check(CLI::PositiveNumber);
   faults->add_option("--removal-seconds", options->removal_seconds,
                      "The silence after which an edge may go, for a build in which that is not a day");
   AddIsolationOption(*faults, options->isolation);

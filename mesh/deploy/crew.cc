@@ -50,6 +50,7 @@ void Crew::StartSystem() {
   for (size_t i = 0; i < deployment_.mesh.hosts.size(); ++i) {
     if (!options_.is_here(deployment_.host_addresses[i])) continue;
     const Host& host = deployment_.mesh.hosts[i];
+    if (!host.agent) continue;
     const fs::path folder = ripplemap::AgentConfigFile(options_.cluster, host.name).parent_path();
     serve("agent", host.name, folder, WithRecordClock(host, Serve(deployment_, folder)));
   }

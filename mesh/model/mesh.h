@@ -38,6 +38,7 @@ struct Host {
   RecordClock clock;
   uint32_t timestamp_resolution_us = 1;
   ripplemap::Sensor sensor = ripplemap::Sensor::kOwners;
+  bool agent = true;  // or else the catalog says that it has none
 };
 
 struct BurstsShape {

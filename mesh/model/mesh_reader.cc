@@ -135,11 +135,12 @@ class MeshReader {
   }
 
   void ReadHost(const Field& field) {
-    field.AllowOnly({"name", "site", "clock", "timestamp_resolution_us", "sensor"});
+    field.AllowOnly({"name", "site", "clock", "timestamp_resolution_us", "sensor", "agent"});
     Host host{.name = hosts_.Add(field.Get("name")), .site = sites_.Find(field.Get("site"))};
     if (auto f = field.Find("clock")) host.clock = ReadClock(*f);
     if (auto f = field.Find("timestamp_resolution_us")) host.timestamp_resolution_us = f->Whole(1);
     if (auto f = field.Find("sensor")) host.sensor = ReadSensor(*f);
+    if (auto f = field.Find("agent")) host.agent = f->Bool();
     mesh_.hosts.push_back(std::move(host));
   }
 

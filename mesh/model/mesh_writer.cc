@@ -79,6 +79,7 @@ class MeshWriter {
     if (!clock.is_null()) json["clock"] = clock;
     SetUnless(1, json, "timestamp_resolution_us", host.timestamp_resolution_us);
     if (host.sensor != Host().sensor) json["sensor"] = SensorName(host.sensor);
+    if (!host.agent) json["agent"] = false;
     return json;
   }
 

@@ -99,7 +99,7 @@ void LiveMesh::BuildNetwork() {
 void LiveMesh::AwaitCluster() {
   const Micros limit = SystemClock().Steady() + kStartLimit;
   while (true) {
-    std::string lack = WhatIsNotReady(*control_, deployment_.mesh.hosts.size());
+    std::string lack = WhatIsNotReady(*control_, std::ranges::count_if(deployment_.mesh.hosts, &Host::agent));
     if (lack.empty()) lack = WhichAgentIsStarting(*crew_);
     crew_->RequireNoCrash();
     if (lack.empty()) return;

@@ -112,6 +112,7 @@ void Apply(const Options& options) {
   }
   if (data.adopt().empty() && !current.adopt().empty()) dropped.emplace_back("the rules for adoption");
   if (data.never().empty() && !current.never().empty()) dropped.emplace_back("the rules under `never`");
+  if (data.declared().empty() && !current.declared().empty()) dropped.emplace_back("the declared calls");
   if (data.outside().empty() && !current.outside().empty()) dropped.emplace_back("the names under `outside`");
   if (!dropped.empty() && !options.retire) {
     throw Error("{} lacks {}; add --retire to retire them", options.file, fmt::join(dropped, ", "));

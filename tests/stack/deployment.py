@@ -54,7 +54,7 @@ class Deployment:
         joining: bool = True,
     ) -> None:
         """With `exports`, softflowd records each host, and the agents only inject."""
-        self.hosts: list[str] = [host["name"] for host in catalog["hosts"]]
+        self.hosts: list[str] = [host["name"] for host in catalog["hosts"] if host.get("agent", True)]
         self._network = network
         self.nodes: dict[tuple[str, str], Process] = {}  # by host and name
         self._folder = Path("/run/ripplemap-cluster")

@@ -4,7 +4,7 @@ import argparse
 import json
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
 
@@ -60,9 +60,13 @@ def watch(deployment: Deployment, options: argparse.Namespace) -> tuple[list[Any
     return timeline, periods
 
 
-def deploy(ripplemap: Path, estate: Estate) -> Deployment:
+def deploy(ripplemap: Path, estate: Estate, agentless: Collection[str] = ()) -> Deployment:
     install(ripplemap.resolve())
-    return Deployment(estate.network, estate.description.catalog(estate.network.addresses))
+    catalog = estate.description.catalog(estate.network.addresses)
+    for host in catalog["hosts"]:
+        if host["name"] in agentless:
+            host["agent"] = False
+    return Deployment(estate.network, catalog)
 
 
 def measure(options: argparse.Namespace) -> dict[str, Any]:

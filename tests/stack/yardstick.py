@@ -36,7 +36,11 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--load", type=float, default=1, help="multiplies the users' request rates")
     parser.add_argument("--keep-records", action="store_true", help="in OUT, for `ripplemesh replay`")
+    parser.add_argument("--no-agent", nargs="+", default=[], metavar="HOST", help="such as data1 data2")
     options = parser.parse_args()
+    hosts = {host["name"] for host in ESTATES[options.estate].description.mesh["hosts"]}
+    if unknown := sorted(set(options.no_agent) - hosts):
+        parser.error(f"the {options.estate} has no host {' or '.join(unknown)}")
     if options.minutes < 1:
         parser.error("--minutes must be at least 1")
     if missing := [name for name in ("ripplemap", "ripplemesh") if not (options.programs / name).is_file()]:
@@ -92,12 +96,13 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     software = ESTATES[options.estate]
     estate = software(make_network(software.description, options.out / "logs"))
     users = estate.start_users(options.load)
-    deployment = deploy(options.programs / "ripplemap", estate)
+    deployment = deploy(options.programs / "ripplemap", estate, options.no_agent)
     stalls = None if options.stalls is None else Stalls(options.stalls)
     run = {
         "estate": options.estate,
         "minutes": options.minutes,
         "load": options.load,
+        "no_agent": options.no_agent,
         **watch(deployment, options),
     }
     (options.out / "map.json").write_text(deployment.command("map", "--with-evidence"))

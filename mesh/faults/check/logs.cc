@@ -29,16 +29,35 @@ Upgrades UpgradesOf(const History& events) {
   return upgraded;
 }
 
-// The callee's agent can't count a hold that is made elsewhere.
-void CheckHoldsAtCallers(const History& events, Finding& finding) {
+// The callee's agent can't count a hold that is made elsewhere, nor the callers' one of its own.
+void CheckHolders(const History& events, Finding& finding) {
+  const Nodes nodes = NodesOf(events);
   Upgrades upgraded = UpgradesOf(events);
+  std::map<std::string, std::pair<Micros, bool>>
+      latest;  // by the callee's host: when, and whether at a caller
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const LoggedHold& hold = event.hold().logged();
-    if (hold.payer() != LoggedHold::CALLER || event.at() < upgraded[event.hold().host()]) continue;
-    finding.Breach(event.at(), "{} held a reply of {}, outside that service's budget", event.hold().host(),
-                   hold.callee());
+    const bool at_caller = hold.payer() == LoggedHold::CALLER;
+    const auto server = nodes.find(hold.server_host());
+    if (server == nodes.end() || !server->second.changes_holder()) {
+      if (!at_caller || event.at() < upgraded[event.hold().host()]) continue;
+      finding.Breach(event.at(), "{} held a reply of {}, outside that service's budget", event.hold().host(),
+                     hold.callee());
+      continue;
+    }
+    if (hold.at_callee().total() > 0)
+      finding.Breach(event.at(), "{} held a call to {} again", event.hold().host(), hold.callee());
+    auto& last = latest.try_emplace(hold.server_host(), event.at(), at_caller).first->second;
+    const auto [then, was_at_caller] = std::exchange(last, {event.at(), at_caller});
+    if (at_caller == was_at_caller) continue;
+    ++finding.counts["changes of holder"];
+    if (event.at() - then > ripplemap::kMinute) continue;
+    finding.Breach(event.at(), "{} held a call to {} only {} ms after the last holder", event.hold().host(),
+                   hold.callee(), (event.at() - then) / ripplemap::kMillisecond);
   }
 }
+
+const LoggedHold& ByCallee(const LoggedHold& hold) { return hold.has_at_callee() ? hold.at_callee() : hold; }
 
 void CheckAiming(const History& events, Finding& finding) {
   struct Client {
@@ -48,9 +67,9 @@ void CheckAiming(const History& events, Finding& finding) {
   std::map<std::tuple<std::string, std::string, uint32_t>, Client> clients;
   Upgrades upgraded = UpgradesOf(events);
   for (const Event& event : EventsOf(events, Event::kHold)) {
-    const LoggedHold& hold = event.hold().logged();
+    const LoggedHold& hold = ByCallee(event.hold().logged());
     if (hold.payer() != LoggedHold::CALLEE || event.at() < upgraded[event.hold().host()]) continue;
-    Client& client = clients[{event.hold().host(), hold.callee(), hold.client_host()}];
+    Client& client = clients[{hold.server_host(), hold.callee(), hold.client_host()}];
     const uint64_t calls = std::max(client.calls, hold.client_calls());
     client.excess = std::max(0.0, client.excess - kBudgetShare * static_cast<double>(calls - client.calls));
     client.excess += hold.requests();
@@ -76,6 +95,10 @@ void CheckByLogs(const History& events, Finding& finding) {
       finding.Breach(event.at(), "{} on {} had {:.3f}% of the requests in its log held", PayerOf(hold),
                      event.hold().host(), 100 * hold.share());
     }
+    if (hold.at_callee().share() > kBudgetShare) {
+      finding.Breach(event.at(), "{} on {} had {:.3f}% of the requests in its log held by its callers",
+                     hold.callee(), hold.server_host(), 100 * hold.at_callee().share());
+    }
     if (hold.total() > kLongestHold) {
       finding.Breach(event.at(), "{} on {} had one request held for {} us in all", PayerOf(hold),
                      event.hold().host(), hold.total());
@@ -88,7 +111,7 @@ void CheckByLogs(const History& events, Finding& finding) {
     if (totals.holds_not_found() * kHoldsForEachNotFound <= holds.size()) continue;
     finding.Breach(event.at(), "{} of {} holds are in no log", totals.holds_not_found(), holds.size());
   }
-  CheckHoldsAtCallers(events, finding);
+  CheckHolders(events, finding);
   CheckAiming(events, finding);
 }
 

@@ -26,6 +26,9 @@ bool Names(const Status& status, const std::string& subject) {
   });
 }
 
+// Whether it is an agent that the catalog always expects.
+bool IsMissed(const history::Node& node) { return node.role() == "agent" && !node.changes_holder(); }
+
 bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
   if (fault.kind() == Fault::PAUSE) return status.policy().paused();
   for (const auto& [name, node] : nodes) {
@@ -35,7 +38,7 @@ bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
     const bool site_stops =
         LeavesNoTwoCopies(fault, node.site(), nodes) || (unread && !status.detectors().empty());
     if (site_stops && !Names(status, "site " + node.site())) return false;
-    if (node.role() == "agent" && CutsFromCollectors(fault, node, node.site(), nodes) && !Names(status, name))
+    if (IsMissed(node) && CutsFromCollectors(fault, node, node.site(), nodes) && !Names(status, name))
       return false;
   }
   if (fault.kind() == Fault::PARTIAL_CUT) {
@@ -47,7 +50,7 @@ bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
   }
   return std::ranges::all_of(fault.nodes(), [&](const std::string& name) {
     const std::string& role = nodes.at(name).role();
-    const bool must_show = role == "agent" || role == "collector" ||
+    const bool must_show = IsMissed(nodes.at(name)) || role == "collector" ||
                            (role == "controller" && fault.kind() != Fault::FULL_DISK) ||
                            (role == "detector" && !status.detectors().empty());  // only a leader knows
     return !must_show || Names(status, name);

@@ -269,6 +269,32 @@ TEST_F(VerdictTest, FindsAReplyThatWasHeldAtItsCaller) {
   ExpectBreach(kBudget, "app1 held a reply of auth, outside");
 }
 
+class HolderVerdictTest : public VerdictTest {
+ protected:
+  HolderVerdictTest() { Add(1, "node { name: 'db' role: 'agent' site: 'east' changes_holder: true }"); }
+  void AddAtCaller(Micros at, std::string_view at_callee) {
+    Add(at, fmt::format("hold {{ host: 'app1' logged {{ caller: 'orders' callee: 'auth' payer: CALLER "
+                        "server_host: 'db' at_callee {{ payer: CALLEE {} }} }} }}",
+                        at_callee));
+  }
+};
+
+TEST_F(HolderVerdictTest, CallersTogetherKeepTheBudgetOfAnInstanceWithNoAgent) {
+  AddAtCaller(100, "share: 0.02");
+  EXPECT_TRUE(Judge().Kept());
+  AddAtCaller(200, "share: 0.0201 total: 2000");
+  ExpectBreach(kBudget, "auth on db had 2.010% of the requests in its log held by its callers");
+  ExpectBreach(kBudget, "app1 held a call to auth again");
+}
+
+TEST_F(HolderVerdictTest, ANewHolderWaitsAMinute) {
+  AddAtCaller(100, "");
+  Add(60000101, "hold { host: 'db' logged { callee: 'auth' payer: CALLEE server_host: 'db' } }");
+  EXPECT_TRUE(Judge().Kept());
+  AddAtCaller(120000101, "");
+  ExpectBreach(kBudget, "only 60000 ms after the last holder");
+}
+
 TEST_F(VerdictTest, JudgesServicesByTheirOwnLogs) {
   Add(100, "hold { host: 'app1' logged { callee: 'orders' payer: CALLEE share: 0.02 total: 5000 } }");
   EXPECT_TRUE(Judge().Kept());

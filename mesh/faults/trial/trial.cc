@@ -92,6 +92,10 @@ void AwaitStop(const std::stop_token& stop) {
 void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   const fs::path& out = options.out;
   const std::vector<Round> drills = DrillsNamed(options.drills, mesh);
+  if (!std::ranges::all_of(mesh.hosts, &Host::agent))
+    throw ripplemap::Error("the faults need an agent on each of the mesh's hosts; see --no-agent");
+  if (!options.no_agent.empty() && std::ranges::count(mesh.hosts, options.no_agent, &Host::name) == 0)
+    throw ripplemap::Error("--no-agent: the mesh has no host \"{}\"", options.no_agent);
   EnterLab(out);
   ripplemap::WriteFile(out / kMeshFile, FormatMesh(mesh));
   HistoryWriter history(out / "lab.history");
@@ -112,10 +116,12 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   std::list<WireTap> taps;
   for (size_t host = 0; host < mesh.hosts.size(); ++host) {
     VisitNode(mesh.hosts[host].name, [&] {
-      taps.emplace_back(live.deployment(), host, "eth0", options.isolation == Isolation::kContainers);
+      taps.emplace_back(live.deployment(), host, "eth0", options.isolation == Isolation::kContainers,
+                        options.no_agent);
     });
   }
-  Clients clients(live.deployment(), live.cluster(), kLabPublishPeriod, history);
+  Clients clients(live.deployment(), live.cluster(), kLabPublishPeriod, history,
+                  {options.no_agent, options.holder_seconds * kSecond});
   const Micros start = live.StartTraffic(options.seconds + kSpareTrafficS);
   history.Add([&](Event& event) { event.set_traffic_start(start); });
   Schedule schedule(live.deployment(), options.seed);

@@ -21,6 +21,8 @@ struct TrialOptions {
   Isolation isolation = Isolation::kNone;
   std::vector<std::string> drills;  // to play before the random faults
   std::set<std::string> udp_services;
+  std::string no_agent;  // a host, as in HolderTurns
+  uint32_t holder_seconds = 150;
   std::filesystem::path older_program;  // to start with, and to upgrade from under faults
   std::filesystem::path out;
 };

@@ -38,12 +38,13 @@ bool HasLabel(const pb::Catalog& catalog, const std::string& value) {
   });
 }
 
-void RecordNodes(const Deployment& deployment, HistoryWriter& history) {
+void RecordNodes(const Deployment& deployment, const HolderTurns& turns, HistoryWriter& history) {
   const auto add = [&](const std::string& name, const std::string& role, uint32_t site) {
     history.Add([&](Event& event) {
       event.mutable_node()->set_name(name);
       event.mutable_node()->set_role(role);
       event.mutable_node()->set_site(deployment.mesh.sites[site]);
+      event.mutable_node()->set_changes_holder(name == turns.host);
     });
   };
   for (const ClusterNode& node : deployment.nodes) add(node.name, node.role, node.site);
@@ -53,8 +54,9 @@ void RecordNodes(const Deployment& deployment, HistoryWriter& history) {
 }  // namespace
 
 Clients::Clients(const Deployment& deployment, const std::filesystem::path& cluster, Micros publish_period,
-                 HistoryWriter& history)
+                 HistoryWriter& history, HolderTurns turns)
     : history_(history),
+      turns_(std::move(turns)),
       access_(cluster),
       first_span_(ripplemap::SpanOf(Now())),
       collectors_(access_.Collectors()),
@@ -62,7 +64,7 @@ Clients::Clients(const Deployment& deployment, const std::filesystem::path& clus
       catalog_(Enrol()),
       status_reader_(kStatusPeriod, [this](const auto&) { ReadStatus(); }),
       publisher_(publish_period, [this](const std::stop_token& stop) { Publish(stop); }) {
-  RecordNodes(deployment, history);
+  RecordNodes(deployment, turns_, history);
   const Micros map_period = MapPeriodFor(deployment.mesh, access_.config.controllers_size());
   for (const pb::Peer& peer : access_.config.controllers())
     readers_.emplace_back(access_, peer, map_period, seen_, history);
@@ -92,6 +94,9 @@ void Clients::Publish(const std::stop_token& stop) {
   const Micros began = Now();
   const std::string value = std::to_string(began);
   (*catalog_.mutable_services()->rbegin()->mutable_labels())[kLabel] = value;
+  for (pb::Catalog::Host& host : *catalog_.mutable_hosts()) {
+    if (host.name() == turns_.host) host.set_agentless((began - began_) / turns_.period % 2 == 0);
+  }
   uint32_t read = 0;
   for (bool applied = false; !stop.stop_requested(); SleepFor(kPublishPoll)) {
     try {

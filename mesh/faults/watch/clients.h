@@ -12,13 +12,19 @@
 
 namespace ripplemesh {
 
+// The catalog says that this host has no agent for one period, that it has one for the next, and so on.
+struct HolderTurns {
+  std::string host;  // empty for none
+  Micros period = 0;
+};
+
 // All the clients that use a running cluster and write down what it tells them: a witness in each site, a
 // reader for each controller, and an operator who reads the status and has new versions published.
 class Clients {
  public:
   // `history` must outlive it. Throws Error if the cluster doesn't take the witnesses.
   Clients(const Deployment& deployment, const std::filesystem::path& cluster, Micros publish_period,
-          HistoryWriter& history);
+          HistoryWriter& history, HolderTurns turns = {});
 
   // The collectors must be of this build, to take their batches.
   void StartWitnesses();
@@ -48,6 +54,8 @@ class Clients {
   void ReadStatus();
 
   HistoryWriter& history_;
+  const HolderTurns turns_;
+  const Micros began_ = Now();
   const Access access_;
   const ripplemap::SpanId first_span_;
   const std::map<std::string, ripplemap::CollectorSet> collectors_;

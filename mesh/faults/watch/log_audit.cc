@@ -48,8 +48,10 @@ class LogAudit {
 
   uint32_t HostOf(const SocketName& end, const TappedHold& hold) const;
   Exchanges DelayedBy(const TappedHold& hold) const;
-  void Charge(Account& account, const Exchanges& delayed, const WireHold& hold, LoggedHold& logged) const;
+  void Charge(Account& account, const Exchanges& delayed, const WireHold& hold, LoggedHold& logged,
+              bool has_one_holder = true) const;
 
+  const Mesh& mesh_;
   const std::vector<Stall>& stalls_;
   std::map<ripplemap::Address, uint32_t> hosts_;
   std::map<Instance, Account> accounts_;
@@ -59,7 +61,7 @@ class LogAudit {
 
 LogAudit::LogAudit(const Deployment& deployment, const std::vector<LoggedExchange>& exchanges,
                    const std::vector<Stall>& stalls)
-    : stalls_(stalls) {
+    : mesh_(deployment.mesh), stalls_(stalls) {
   for (uint32_t host = 0; host < deployment.host_addresses.size(); ++host)
     hosts_[ripplemap::Address::Parse(deployment.host_addresses[host]).value()] = host;
   for (const Service& service : deployment.mesh.services) {
@@ -115,8 +117,8 @@ Exchanges LogAudit::DelayedBy(const TappedHold& hold) const {
   return open;
 }
 
-void LogAudit::Charge(Account& account, const Exchanges& delayed, const WireHold& hold,
-                      LoggedHold& logged) const {
+void LogAudit::Charge(Account& account, const Exchanges& delayed, const WireHold& hold, LoggedHold& logged,
+                      bool has_one_holder) const {
   Micros last_seen = hold.until;
   for (const LoggedExchange* exchange : delayed) {
     const bool by_callee = logged.payer() == LoggedHold::CALLEE;
@@ -135,7 +137,7 @@ void LogAudit::Charge(Account& account, const Exchanges& delayed, const WireHold
     logged.set_total(std::max(logged.total(), total));
   }
   const Micros minute_began = hold.from - (hold.from + hold.clock_step) % kMinute;
-  for (const Micros since : {minute_began, hold.from - kMinute}) {
+  for (const Micros since : {minute_began, has_one_holder ? hold.from - kMinute : minute_began}) {
     const auto seen = static_cast<double>(std::max<int64_t>(1, CountBetween(account.seen, since, last_seen)));
     logged.set_share(
         std::max(logged.share(), static_cast<double>(CountBetween(account.held, since, hold.from)) / seen));
@@ -152,12 +154,17 @@ bool LogAudit::Add(TappedHold& hold) {
   logged.set_caller(accounts_[CallerOf(first)].service);
   logged.set_client_host(first.client_host);
   logged.set_client_calls(CountBetween(callee.seen_by_client[first.client_host], 0, hold.wire.until));
-  if (hold.wire.payer) {
+  logged.set_server_host(mesh_.hosts[first.server_host].name);
+  if (first.server_host != hold.host) {
+    LoggedHold at_callee = logged;
+    at_callee.set_payer(LoggedHold::CALLEE);
+    Charge(callee, delayed, hold.wire, at_callee, /*has_one_holder=*/false);
+    *logged.mutable_at_callee() = at_callee;
+    logged.set_payer(LoggedHold::CALLER);
+    if (!logged.caller().empty()) Charge(accounts_[CallerOf(first)], delayed, hold.wire, logged);
+  } else if (hold.wire.payer) {
     logged.set_payer(LoggedHold::CALLEE);
     Charge(callee, delayed, hold.wire, logged);
-  } else if (first.server_host != hold.host && !logged.caller().empty()) {
-    logged.set_payer(LoggedHold::CALLER);
-    Charge(accounts_[CallerOf(first)], delayed, hold.wire, logged);
   }
   return true;
 }

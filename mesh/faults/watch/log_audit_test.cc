@@ -18,6 +18,7 @@ class LogAuditTest : public testing::Test {
  protected:
   LogAuditTest() {
     deployment_.host_addresses = {"10.0.0.1", "10.0.0.2"};
+    deployment_.mesh.hosts = {{.name = "app"}, {.name = "db"}};
     deployment_.mesh.services = {{.name = "front", .port = kFront, .hosts = {0}},
                                  {.name = "store", .port = kStore, .hosts = {1}}};
     for (uint32_t id = 1; id <= 100; ++id) {
@@ -66,6 +67,9 @@ TEST_F(LogAuditTest, TheCallerPaysForEachRequestOnceAndItsHoldsAddUp) {
   EXPECT_EQ(Logged(0).caller(), "front");
   EXPECT_DOUBLE_EQ(Logged(1).share(), 0.01);
   EXPECT_EQ(Logged(1).total(), 6000);
+  EXPECT_EQ(Logged(1).server_host(), "db");
+  EXPECT_DOUBLE_EQ(Logged(1).at_callee().share(), 1) << "both of the store's requests were held";
+  EXPECT_EQ(Logged(1).at_callee().total(), 0);
 }
 
 TEST_F(LogAuditTest, RepliesThatQueueBehindAHeldOneAreHeldToo) {

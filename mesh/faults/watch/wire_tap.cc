@@ -16,10 +16,14 @@ namespace {
 
 constexpr int kLoopback = 1;
 
-std::map<uint16_t, WireAudit::Protocol> ProtocolsOn(const Deployment& deployment, size_t host) {
+std::map<uint16_t, WireAudit::Protocol> ProtocolsOn(const Deployment& deployment, size_t host,
+                                                    const std::string& agentless) {
   std::map<uint16_t, WireAudit::Protocol> protocols;
+  const auto is_audited = [&](uint32_t on) {
+    return on == host || deployment.mesh.hosts[on].name == agentless;
+  };
   for (const Service& service : deployment.mesh.services) {
-    if (std::ranges::count(service.hosts, host) == 0) continue;
+    if (std::ranges::none_of(service.hosts, is_audited)) continue;
     const bool udp = deployment.udp_services.contains(service.name);
     protocols[service.port] = {
         .request_bytes = static_cast<uint32_t>(udp ? sizeof(Datagram) : sizeof(Request)),
@@ -30,18 +34,24 @@ std::map<uint16_t, WireAudit::Protocol> ProtocolsOn(const Deployment& deployment
 
 }  // namespace
 
-WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& interface, bool contained)
+WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& interface, bool contained,
+                 const std::string& agentless)
     : position_(host),
       host_(deployment.mesh.hosts[host].name),
       site_(deployment.mesh.sites[deployment.mesh.hosts[host].site]),
       address_(ripplemap::Address::Parse(deployment.host_addresses[host]).value()),
       contained_(contained),
-      audit_(ProtocolsOn(deployment, host)) {
+      audit_(ProtocolsOn(deployment, host, agentless)) {
   const auto ifindex = static_cast<int>(if_nametoindex(interface.c_str()));
   if (ifindex == 0) throw ripplemap::Error("there is no interface {}", interface);
   devices_ = {{kLoopback, Device::kWire}, {ifindex, Device::kWire}};
   for (const Service& service : deployment.mesh.services) {
     ports_.insert(service.port);
+    for (const uint32_t on : service.hosts) {
+      if (on == host || deployment.mesh.hosts[on].name != agentless) continue;
+      agentless_[{ripplemap::Address::Parse(deployment.host_addresses[on]).value(), service.port}] =
+          service.name;
+    }
     if (std::ranges::count(service.hosts, host) == 0) continue;
     own_services_[service.port] = service.name;
     if (!service.multiplex && service.handshake_turns == 0) counted_ports_.insert(service.port);
@@ -87,7 +97,8 @@ void WireTap::Add(const Segment& segment) {
     return (contained_ ? IsContainerAddress(end.address) : end.address == address_) &&
            own_services_.contains(end.port);
   };
-  if (is_own(segment.from) || is_own(segment.to)) audit_.AddFromWire(segment);
+  const auto is_audited = [&](const SocketName& end) { return is_own(end) || agentless_.contains(end); };
+  if (is_audited(segment.from) || is_audited(segment.to)) audit_.AddFromWire(segment);
   if (segment.payload_bytes == 0) return;
   if (is_own(segment.to) && counted_ports_.contains(segment.to.port)) spans_.AddRequest(segment);
   if (is_own(segment.from)) spans_.AddReply(segment);
@@ -126,7 +137,10 @@ std::vector<TappedHold> WireTap::Finish(const std::vector<Stall>& stalls, const 
     if (hold.stalled > 0 && HasSecondCpu())
       entry.set_rescuable(hold.stalled -
                           StalledDespiteWatchdog(stalls, hold, senders[hold.entered + hold.clock_step]));
-    if (hold.payer) entry.set_service(own_services_.at(hold.payer->port));
+    if (hold.payer) {
+      entry.set_service(agentless_.contains(*hold.payer) ? agentless_.at(*hold.payer)
+                                                         : own_services_.at(hold.payer->port));
+    }
     entry.set_share(hold.share);
   }
   history.Add([&](Event& event) {

@@ -22,8 +22,9 @@ namespace ripplemesh {
 class WireTap {
  public:
   // `interface` leads to the other hosts. `contained` says that the services are in the lab's containers.
-  // Throws Error.
-  WireTap(const Deployment& deployment, size_t host, const std::string& interface, bool contained = false);
+  // The host may also hold its calls to the one named `agentless`. Throws Error.
+  WireTap(const Deployment& deployment, size_t host, const std::string& interface, bool contained = false,
+          const std::string& agentless = "");
 
   // Stops, and records the totals, and each span that it saw beside what the collectors have of it. Returns
   // the holds, for RecordHolds.
@@ -47,6 +48,7 @@ class WireTap {
   WireAudit audit_;
   std::set<uint16_t> ports_;                      // of all services
   std::map<uint16_t, std::string> own_services_;  // by port
+  std::map<SocketName, std::string> agentless_;   // the services whose calls this host may hold
   std::set<uint16_t> counted_ports_;              // of those whose packets each hold one request
   WireSpans spans_;
   std::optional<SenderLog> senders_;

@@ -44,8 +44,8 @@ class EngineMethod final : public Method {
   }
 
   ripplemap::RoundResult RoundForShippers(ripplemap::Micros now) {
-    for (const ripplemap::Absorption& outcome : mapper_.AbsorbAll(reports_)) {
-      if (!outcome.flaw.empty()) throw ripplemap::Error("{}", outcome.flaw);
+    for (const ripplemap::pb::HostReport& report : reports_) {
+      if (report.span() != 0) mapper_.Absorb(report);  // a host with no agent may have none
     }
     if (source_) mapper_.SetCatalog(catalog_ = source_->At(now));
     ripplemap::RoundResult result = mapper_.Round(now);

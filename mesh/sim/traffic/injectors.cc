@@ -23,24 +23,24 @@ constexpr TrialRule kScheduled{.share = kTrialChanceScale,
                                .budget_ppm = kBudgetMaxPpm,
                                .longest_hold_us = kLongestHoldUs};
 
-TrialRule ToRule(const pb::TrialRule& rule, const pb::InstancePlan& plan) {
+// One that never holds, if the client has none.
+TrialRule ReplyRuleFor(HostId client, const pb::InstancePlan& plan) {
+  const auto& rules = plan.on_replies();
+  const auto found = std::ranges::find(rules, client, &pb::InstancePlan::ReplyRule::client_host);
+  return found == rules.end() ? TrialRule{} : ToRule(found->rule(), plan.budget_ppm());
+}
+
+}  // namespace
+
+TrialRule ToRule(const pb::TrialRule& rule, uint32_t budget_ppm) {
   return RuleWithinLimits({.share = rule.share(),
                            .odds = rule.odds(),
                            .budget_ppm = rule.budget_ppm(),
                            .longest_hold_us = rule.longest_hold_us(),
                            .yields = rule.yields() ? 1U : 0U,
                            .until_us = rule.until_us()},
-                          plan.budget_ppm());
+                          budget_ppm);
 }
-
-// One that never holds, if the client has none.
-TrialRule ReplyRuleFor(HostId client, const pb::InstancePlan& plan) {
-  const auto& rules = plan.on_replies();
-  const auto found = std::ranges::find(rules, client, &pb::InstancePlan::ReplyRule::client_host);
-  return found == rules.end() ? TrialRule{} : ToRule(found->rule(), plan);
-}
-
-}  // namespace
 
 const pb::InstancePlan& PlanOf(const pb::HostPlan& plan, ServiceId service) {
   const auto found = std::ranges::find(plan.instances(), service, &pb::InstancePlan::service);
@@ -76,7 +76,6 @@ void Injectors::FindPayers(const TrafficOptions& options) {
     instances_.push_back(
         {.random = Random(options.seed, Random::Purpose::kInjector, id), .host = processes[id].host});
   }
-  unearned_.resize(instances_.size());
   absl::flat_hash_map<std::pair<ProcessId, HostId>, uint32_t> credits;
   for (LinkId id = 0; id < links_.size(); ++id) {
     const Link& link = links_[id];
@@ -87,6 +86,8 @@ void Injectors::FindPayers(const TrafficOptions& options) {
         .size_class = options.realism.mixed_sizes ? link.size_class : uint8_t{0}};
   }
   credits_.resize(credits.size());
+  FindHolders(options, payers);
+  unearned_.resize(instances_.size());
 }
 
 void Injectors::Apply(const pb::HostPlan& plan) {
@@ -95,9 +96,10 @@ void Injectors::Apply(const pb::HostPlan& plan) {
 }
 
 void Injectors::ApplyTo(const ChannelLayout& channel, const pb::HostPlan& plan) {
-  if (!channel.inbound) return;
+  if (!channel.inbound) return ApplyToCalls(channel, plan);
+  if (links_.host(channel.host).agentless) return;
   const pb::InstancePlan& own = PlanOf(plan, channel.service);
-  const TrialRule on_requests = ToRule(own.on_requests(), own);
+  const TrialRule on_requests = ToRule(own.on_requests(), own.budget_ppm());
   for (const LinkId link : channel.links) {
     const HostId client = links_[link].client.host;
     const bool may_be_own =
@@ -214,7 +216,7 @@ Nanos Injectors::KeepReplyOrder(LinkId link, Nanos arrived) {
 
 void Injectors::Earn(LinkId link, Load load) {
   const Gate& gate = gates_[link][kRequestIn];
-  if (gate.own) return;
+  if (gate.own || IsHeldByCaller(link)) return;
   Load& unearned = unearned_[gate.payer][gate.size_class];
   unearned.requests += load.requests;
   unearned.messages += load.messages;

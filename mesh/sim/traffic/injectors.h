@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -18,6 +20,8 @@ namespace ripplemesh::sim {
 
 // One that holds nothing, if the plan lacks the service.
 const ripplemap::pb::InstancePlan& PlanOf(const ripplemap::pb::HostPlan& plan, ripplemap::ServiceId service);
+
+TrialRule ToRule(const ripplemap::pb::TrialRule& rule, uint32_t budget_ppm);
 
 // The hosts' injectors. They decide with the code that the agent runs in the kernel.
 //
@@ -57,6 +61,10 @@ class Injectors {
   // For one message, which counts as 0 or 1 requests.
   void EarnNow(LinkId link, uint32_t requests, Nanos now);
   Verdict Decide(const Passage& passage);
+  // Whether its server has no agent. Each of its replies must then come to the next function, in the client's
+  // turn.
+  bool IsHeldByCaller(LinkId link) const { return !callers_.empty() && callers_.contains(link); }
+  Verdict DecideAtCaller(Passage passage);
   // When a considered reply on a multiplexed connection arrives, given that it can't overtake another.
   Nanos KeepReplyOrder(LinkId link, Nanos arrived);
 
@@ -115,6 +123,8 @@ class Injectors {
 
   void FindPayers(const TrafficOptions& options);
   void ApplyTo(const ChannelLayout& channel, const ripplemap::pb::HostPlan& plan);
+  void FindHolders(const TrafficOptions& options, std::span<const uint32_t> payers);
+  void ApplyToCalls(const ChannelLayout& channel, const ripplemap::pb::HostPlan& plan);
   void SetRule(LinkId link, Stop stop, TrialRule rule);
   Verdict Try(const Passage& passage);
   // Has a value if the message comes behind a held one.
@@ -141,6 +151,8 @@ class Injectors {
   std::vector<Credit> credits_;
   std::vector<Instance> instances_;  // by payer, like the next; all stand-ins share the first
   std::vector<std::array<Load, kRequestClasses>> unearned_;
+  // By link to a host with no agent: the payer for the calling process's own requests, or 0.
+  absl::flat_hash_map<LinkId, uint32_t> callers_;
   std::vector<Timers> timers_;  // by host
   uint32_t tick_ = 0;
 };

@@ -36,6 +36,7 @@ class Links::Builder {
     for (const Route& route : program_.routes()) out_.routes_.push_back(LinksOf(route));
     for (HostId host = 0; host < mesh_.hosts.size(); ++host) {
       if (mesh_.hosts[host].sensor != Sensor::kOwners) out_.hosts_[host].owners.resize(1);
+      out_.hosts_[host].agentless = !mesh_.hosts[host].agent;
     }
     for (ProcessId id = 0; id < program_.processes().size(); ++id) {
       const bool named = mesh_.hosts[process(id).host].sensor == Sensor::kOwners;

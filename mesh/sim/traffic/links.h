@@ -80,6 +80,7 @@ struct HostLayout {
   std::vector<ripplemap::Owner> owners;
   std::vector<Member> instances;
   std::vector<ChannelId> channels;
+  bool agentless = false;
 };
 
 // Links may be changed only while no region runs. Layouts never change.

@@ -190,7 +190,8 @@ void Region::Leave(Task* call, Nanos now) {
   const Link& link = links_[call->link];
   if (link.server_sees_messages) Note(call, link.server, true, now);
   if (call->followed) NoteDeed(call->serves, {.kind = Deed::Kind::kAnswer}, now, now);
-  const bool considered = IsConsidered(call, kReplyOut) &&
+  const bool held_by_caller = injectors_.IsHeldByCaller(call->link);
+  const bool considered = IsConsidered(call, kReplyOut) && !held_by_caller &&
                           (link.server_sees_messages ||
                            (call->turns_left == 0 && !call->pooled && now < SealTime(call->server_start)));
   if (call->pooled && !call->multiplexed())
@@ -200,13 +201,18 @@ void Region::Leave(Task* call, Nanos now) {
     arrived += Inject(call, kReplyOut, now);
     if (call->multiplexed()) arrived = injectors_.KeepReplyOrder(call->link, arrived);
   }
-  if (arrived < horizon_) return Receive(call, arrived);
+  if (arrived < horizon_ && !held_by_caller) return Receive(call, arrived);
   Send(call, Task::Event::kReceive, arrived, call->home);
 }
 
 // The client closes a connection that is not pooled as soon as it has read the reply.
 void Region::Receive(Task* call, Nanos now) {
   const Link& link = links_[call->link];
+  if (injectors_.IsHeldByCaller(call->link)) {
+    call->counted = call->turns_left == 0 && (!call->pooled || call->name % 65536 < link.earning);
+    now += Inject(call, kReplyOut, now);
+    if (call->multiplexed()) now = injectors_.KeepReplyOrder(call->link, now);
+  }
   if (link.client_sees_messages) Note(call, link.client, true, now);
   const Nanos read = now + physics_.wake_up.Draw(call->random);
   if (call->caller_followed) NoteReply(call, now, read);
@@ -256,14 +262,17 @@ Injectors::Passage Region::PassageOf(const Task* call, Stop stop, Nanos now) {
 // Logs the trial, if there is one, and returns how long the message waits.
 Nanos Region::Inject(Task* call, Stop stop, Nanos now) {
   const Link& link = links_[call->link];
-  const auto [coin, delay, waits_behind] = injectors_.Decide(PassageOf(call, stop, now));
+  const bool at_caller = stop == kReplyOut && injectors_.IsHeldByCaller(call->link);
+  const Injectors::Passage passage = PassageOf(call, stop, now);
+  const auto [coin, delay, waits_behind] =
+      at_caller ? injectors_.DecideAtCaller(passage) : injectors_.Decide(passage);
   if (coin.marked || waits_behind) CountHold(call, delay);
   counters_.waited_behind += waits_behind ? 1 : 0;
   if (!coin.flipped()) return delay;
   ++counters_.trials[stop];
   counters_.marks[stop] += coin.marked ? 1 : 0;
-  const bool by_connection = !link.server_sees_messages;
-  const uint32_t name = NameAtServer(call, link, stop);
+  const bool by_connection = !link.server_sees_messages && !at_caller;
+  const uint32_t name = at_caller ? NameOf(call, true) : NameAtServer(call, link, stop);
   SpanLog& log = log_.At(by_connection ? call->server_start : now);
   if (stop == kReplyOut) {
     log.reply_trials[link.client.host % kLogShards].push_back(

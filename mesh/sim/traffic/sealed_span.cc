@@ -64,7 +64,12 @@ void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume) {
   const std::vector<uint32_t> shards = LargestFirst(std::move(sizes));
   InParallelInOrder(shards.size(), [&](size_t rank) {
     const std::vector<HostId> hosts = ReadShard(shards[rank]);
-    InParallelInOrder(hosts.size(), [&](size_t index) { consume(TakeHost(hosts[index])); });
+    InParallelInOrder(hosts.size(), [&](size_t index) {
+      HostSpan span = TakeHost(hosts[index]);
+      // A host with no agent is recorded only by a flow exporter, which that sensor stands for.
+      if (mesh_->hosts[span.host].agent || span.sensor == ripplemap::Sensor::kConnections)
+        consume(std::move(span));
+    });
   });
 }
 

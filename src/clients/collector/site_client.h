@@ -56,7 +56,7 @@ class SiteClient {
   // A listing of no span, with the minutes that have got a batch within that time.
   Listing ListChanges(Micros within);
 
-  // The host's complete records, resolved against the catalog, with `reply_trials` left empty. Throws Error
+  // The host's complete records, resolved against the catalog, without servers' reply trials. Throws Error
   // if the listing doesn't show the span complete, or if no copy of some batch can be read now.
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span);
 

@@ -30,6 +30,8 @@ struct Load {
 };
 
 struct Account {
+  uint64_t calls_rested_at;  // see calls.h, like the next
+  uint64_t latest_class;     // of the requests that it has earned from
   struct Budget requests;
   struct Budget messages;
   struct Budget bytes;
@@ -92,6 +94,7 @@ RIPPLE_INLINE void AccountEarn(struct Account* account, int32_t* credit, struct 
   CreditEarn(credit, load.requests);
   BudgetEarn(&account->sizes[SizeIndex(load.size_class)], now, load.requests);
   if (load.size_class == kPushClass) return;
+  if (load.requests != 0) account->latest_class = load.size_class;
   BudgetEarn(&account->requests, now, load.requests);
   BudgetEarn(&account->messages, now, load.messages);
   BudgetEarn(&account->bytes, now, load.bytes);

@@ -4,7 +4,7 @@
 //   AccountEarn(&account, &credit, now, load);  // for a new request
 //   struct TrialResult result = TrialRun(&injector, &account, &credit, now, &moment);
 //
-// Only the instance that serves an exchange holds it, so one account pays for all that delays its requests.
+// An exchange has one holder: the instance that serves it, or else its caller, as calls.h describes.
 // A message is a moment only if its connection is rested, and a reply only if its request was not held.
 // Whatever comes behind a mark on its connection must get past AccountPays, or else end the hold at once. So
 // nothing ever waits that the budget has not covered.
@@ -63,6 +63,7 @@ struct TrialRule {
   uint32_t quiet_odds;  // in place of `odds`, if higher, while the instance has under kQuietRequests
   uint32_t yields;      // a host with late timers drops its trials first
   uint32_t until_us;    // from the start of each span; 0 for all of it
+  uint32_t swaps;       // see swap.h. Its `share` is recorded even where nothing can be marked
 };
 
 // A rule's limit, from the two that a plan gives.
@@ -84,13 +85,13 @@ RIPPLE_INLINE struct TrialRule RuleWithinLimits(struct TrialRule rule, uint32_t 
   rule.budget_ppm = RuleBudgetPpm(instance_ppm, rule.budget_ppm);
   rule.quiet_odds = Least(rule.odds, OddsForChance(rule.share, kQuietChanceInBudgets * instance_ppm));
   rule.odds = Least(rule.odds, OddsForChance(rule.share, instance_ppm));
-  if (rule.odds == 0) rule.share = 0;
+  if (rule.odds == 0 && rule.swaps == 0) rule.share = 0;
   return rule;
 }
 
 enum TrialKind {
   kTrialOnRequest,
-  kTrialOnReply,  // as it leaves the instance
+  kTrialOnReply,
 };
 
 struct Moment {

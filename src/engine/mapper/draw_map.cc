@@ -122,6 +122,12 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
       return sources.claims.Published(ClaimOf(service, ClaimKind::kCalls, callee)) == nullptr;
     });
   }
+  const std::span<const HostId> hosts = sources.catalog.HostsOf(service);
+  const auto is_agentless = [&](HostId id) { return sources.catalog.host(id).agentless(); };
+  if (!reporting && !hosts.empty() && std::ranges::all_of(hosts, is_agentless)) {
+    return Diagnosis{"its hosts have no agent, so its own calls are not recorded",
+                     "None is needed for the calls to it. Export its hosts' flows, or declare its calls."};
+  }
   if (!reporting)
     return Diagnosis{"no complete records come from its hosts",
                      "Check their agents with `ripplemap status`."};

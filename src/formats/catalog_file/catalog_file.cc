@@ -50,6 +50,15 @@ void CheckSpellings(const pb::Catalog& catalog) {
   }
 }
 
+void CheckDedicatedHosts(const Catalog& catalog) {
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    if (catalog.host(id).dedicated() && catalog.ServicesOn(id).size() != 1) {
+      throw Error("host \"{}\": dedicated: it must have one service, and has {}", catalog.host(id).name(),
+                  catalog.ServicesOn(id).size());
+    }
+  }
+}
+
 // What editors and chat windows leave in a file. A parser's own message seldom names it.
 std::string LikelyCause(const std::string& text, CatalogFormat format) {
   int number = 0;
@@ -90,6 +99,7 @@ std::map<std::string, std::set<std::string>> FactsOf(pb::Catalog data) {
     auto& own = facts[fmt::format("host \"{}\"", host.name())];
     own = {host.addresses().begin(), host.addresses().end()};
     own.insert("site " + host.site());
+    own.insert(fmt::format("flags {} {}", host.agentless(), host.dedicated()));
   }
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
     const pb::Catalog::Service& service = catalog.service(id);
@@ -126,6 +136,7 @@ std::string WriteSheetExactly(const pb::Catalog& catalog) {
     throw Error("CSV can't hold the names of outside servers, so use YAML or JSON");
   if (!catalog.adopt().empty()) throw Error("CSV can't hold rules for adoption, so use YAML or JSON");
   if (!catalog.never().empty()) throw Error("CSV can't hold the rules under `never`, so use YAML or JSON");
+  if (!catalog.declared().empty()) throw Error("CSV can't hold declared calls, so use YAML or JSON");
   std::string text = catalog_file::WriteSheet(catalog);
   const auto wanted = FactsOf(catalog);
   if (wanted.empty()) return text;
@@ -156,7 +167,9 @@ pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format, const std
   CheckSpellings(data);
   for (const pb::Catalog::Service& service : data.services())
     Within(fmt::format("service \"{}\"", service.name()), [&] { CheckCanMatch(service.program()); });
-  return Catalog(std::move(data)).data();
+  const Catalog catalog(std::move(data));
+  CheckDedicatedHosts(catalog);
+  return catalog.data();
 }
 
 std::string FormatCatalog(const pb::Catalog& catalog, CatalogFormat format) {

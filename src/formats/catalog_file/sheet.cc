@@ -17,7 +17,7 @@
 namespace ripplemap::catalog_file {
 namespace {
 
-enum Column { kService, kPort, kHost, kAddress, kSite, kLabels, kColumnCount };
+enum Column { kService, kPort, kHost, kAddress, kSite, kLabels, kAgent, kDedicated, kColumnCount };
 
 // The first title of each column is its own name.
 const std::array<std::vector<std::string>, kColumnCount> kTitles = {{
@@ -27,6 +27,8 @@ const std::array<std::vector<std::string>, kColumnCount> kTitles = {{
     {"address", "addresses", "ip", "ips", "ipaddress", "ipaddresses"},
     {"site", "datacenter", "datacentre"},
     {"labels", "label", "tags"},
+    {"hostagent"},
+    {"hostdedicated"},
 }};
 // These may differ from one instance to the next, and the first is kept.
 const std::set<std::string> kRemarkTitles = {"note",        "notes",   "comment", "comments",
@@ -119,10 +121,22 @@ class SheetReader {
  private:
   std::string Cell(Column column) const { return place_[column] ? row_[*place_[column]] : ""; }
 
+  std::optional<bool> Flag(Column column, const std::string& host) {
+    if (Cell(column).empty()) return std::nullopt;
+    return Within(header_[*place_[column]], [&] {
+      const bool flag = ParseFlag(Cell(column));
+      if (flags_.emplace(std::pair(column, host), flag).first->second != flag)
+        throw Error("an earlier row says otherwise of \"{}\"", host);
+      return flag;
+    });
+  }
+
   void ReadHost(const std::string& name) {
     pb::Catalog::Host*& host = hosts_[name];
     if (host == nullptr) (host = catalog_.add_hosts())->set_name(name);
     Within("address", [&] { AddAddresses(Cell(kAddress), *host); });
+    if (const std::optional<bool> agent = Flag(kAgent, name)) host->set_agentless(!*agent);
+    if (const std::optional<bool> dedicated = Flag(kDedicated, name)) host->set_dedicated(*dedicated);
     if (host->site().empty()) host->set_site(Cell(kSite));
     if (!Cell(kSite).empty() && Cell(kSite) != host->site()) {
       throw Error("site: an earlier row puts \"{}\" in \"{}\", not \"{}\"", name, host->site(), Cell(kSite));
@@ -183,6 +197,7 @@ class SheetReader {
   pb::Catalog catalog_;
   SheetPorts ports_;
   std::map<std::string, pb::Catalog::Host*> hosts_;
+  std::map<std::pair<Column, std::string>, bool> flags_;
   std::map<std::string, pb::Catalog::Service*> services_;
 };
 
@@ -264,6 +279,9 @@ std::string WriteSheet(const pb::Catalog& data) {
     for (const auto& [key, value] : service.labels()) (value.empty() ? tags : keys).insert(key);
   }
   CsvRow header = {"service", "port", "host", "address", "site"};
+  const bool has_flags = std::ranges::any_of(
+      data.hosts(), [](const pb::Catalog::Host& host) { return host.agentless() || host.dedicated(); });
+  if (has_flags) header.insert(header.end(), {"host:agent", "host:dedicated"});
   for (const std::string& field : programs) header.push_back(std::string(kProgramPrefix) + field);
   const bool has_longest = std::ranges::any_of(data.services(), &pb::Catalog::Service::longest_request_ms);
   if (has_longest) header.emplace_back(kLongestRequestField);
@@ -273,6 +291,7 @@ std::string WriteSheet(const pb::Catalog& data) {
   const auto add_row = [&](const pb::Catalog::Service& service, const pb::Catalog::Host& host) {
     CsvRow row = {service.name(), absl::StrJoin(PortsOn(host, service, catalog), ", "), host.name(),
                   absl::StrJoin(host.addresses(), " "), host.site()};
+    if (has_flags) row.insert(row.end(), {host.agentless() ? "no" : "yes", host.dedicated() ? "yes" : "no"});
     for (const std::string& field : programs) row.push_back(ProgramField(service, field));
     if (has_longest) row.push_back(LongestRequestField(service));
     for (const std::string& key : keys)

@@ -141,6 +141,13 @@ std::string FoldKey(std::string_view key) {
   return folded;
 }
 
+bool ParseFlag(std::string_view text) {
+  const std::string word = FoldKey(text);
+  if (word == "true" || word == "yes") return true;
+  if (word == "false" || word == "no") return false;
+  throw Error("must be true or false");
+}
+
 std::string ParseName(std::string_view text) {
   text = Trim(text);
   if (text.empty()) throw Error("is empty");

@@ -37,6 +37,7 @@ std::vector<std::string> SplitList(std::string_view text);
 // A field's or a column's name in lower case, with only its letters and digits.
 std::string FoldKey(std::string_view key);
 
+bool ParseFlag(std::string_view text);
 std::string ParseName(std::string_view text);
 // The same for names that differ only in case.
 std::string FoldCase(const std::string& name);

@@ -17,6 +17,8 @@ namespace {
 constexpr int kFormat = 1;
 constexpr size_t kMaxCmdbBytes = 64 * kMebibyte;
 
+bool ReadFlag(const Tree& value) { return ParseFlag(Text(value)); }
+
 void ReadHost(const Tree& entry, pb::Catalog::Host& host) {
   const auto addresses = [&](const Tree& value) {
     for (const Tree& item : Items(value)) AddAddresses(Text(item), host);
@@ -24,7 +26,9 @@ void ReadHost(const Tree& entry, pb::Catalog::Host& host) {
   };
   ReadFields(entry, {{"name", "hostname", true, [&](auto& v) { host.set_name(ParseName(Text(v))); }},
                      {"site", "site", false, [&](auto& v) { host.set_site(std::string(Trim(Text(v)))); }},
-                     {"addresses", "address", true, addresses}});
+                     {"addresses", "address", true, addresses},
+                     {"agent", "agent", false, [&](auto& v) { host.set_agentless(!ReadFlag(v)); }},
+                     {"dedicated", "dedicated", false, [&](auto& v) { host.set_dedicated(ReadFlag(v)); }}});
 }
 
 void ReadLabels(const Tree& labels, pb::Catalog::Service& service) {
@@ -42,13 +46,6 @@ void ReadLabels(const Tree& labels, pb::Catalog::Service& service) {
       }
     }
   }
-}
-
-bool ReadFlag(const Tree& value) {
-  const std::string text = FoldKey(Text(value));
-  if (text == "true" || text == "yes") return true;
-  if (text == "false" || text == "no") return false;
-  throw Error("must be true or false");
 }
 
 // The other fields add to what the port's own text says.
@@ -153,6 +150,20 @@ void ReadOutside(const Tree& entry, pb::Catalog::Outside& outside) {
                      {"ports", "port", false, ports}});
 }
 
+void ReadDeclared(const Tree& entry, pb::Catalog& catalog) {
+  std::string from;
+  std::vector<std::string> callees;
+  ReadFields(entry, {{"from", "from", true, [&](auto& v) { from = ParseName(Text(v)); }},
+                     {"calls", "to", true, [&](auto& v) { callees = Texts(v); }}});
+  if (callees.empty()) throw Error("calls: is empty");
+  for (const std::string& callee : callees) {
+    pb::Catalog::DeclaredCall& call = *catalog.add_declared();
+    call.set_from(from);
+    call.set_to(Within("calls", [&] { return ParseName(callee); }));
+    if (call.to() == from) throw Error("calls: a service's calls to itself are no edge");
+  }
+}
+
 void ReadRule(const Tree& entry, const std::filesystem::path& folder, pb::Catalog& catalog) {
   pb::Catalog::AdoptionRule rule;
   pb::Catalog::Service labelled;
@@ -185,6 +196,7 @@ pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
   const auto host = [&](const Tree& entry) { ReadHost(entry, *catalog.add_hosts()); };
   const auto service = [&](const Tree& entry) { ReadService(entry, *catalog.add_services()); };
   const auto outside = [&](const Tree& entry) { ReadOutside(entry, *catalog.add_outside()); };
+  const auto declared = [&](const Tree& entry) { ReadDeclared(entry, catalog); };
   const auto format = [](const Tree& value) {
     if (value != kFormat && value != std::to_string(kFormat))
       throw Error("this release reads format {} only", kFormat);
@@ -196,10 +208,12 @@ pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
     ReadEntries(rules, [&](const Tree& entry) { ReadNeverRule(entry, catalog); });
   };
   ReadFields(tree, {{"hosts", "hosts",
-                     !tree.contains("adopt") && !tree.contains("never") && !tree.contains("outside"),
+                     !tree.contains("adopt") && !tree.contains("never") && !tree.contains("outside") &&
+                         !tree.contains("declared"),
                      [&](auto& v) { ReadEntries(v, host); }},
                     {"services", "services", false, [&](auto& v) { ReadEntries(v, service); }},
                     {"outside", "outside", false, [&](auto& v) { ReadEntries(v, outside); }},
+                    {"declared", "declared", false, [&](auto& v) { ReadEntries(Items(v), declared); }},
                     {"adopt", "adopt", false, adopt},
                     {"never", "never", false, never},
                     {"format", "format", false, format}});
@@ -211,6 +225,8 @@ Tree WriteTree(const pb::Catalog& catalog) {
   for (const auto& host : catalog.hosts()) {
     if (host.retired()) continue;
     tree["hosts"].push_back({{"name", host.name()}, {"site", host.site()}, {"addresses", host.addresses()}});
+    if (host.agentless()) tree["hosts"].back()["agent"] = false;
+    if (host.dedicated()) tree["hosts"].back()["dedicated"] = true;
   }
   for (const auto& service : catalog.services()) {
     if (service.retired()) continue;
@@ -233,6 +249,8 @@ Tree WriteTree(const pb::Catalog& catalog) {
     tree["outside"].push_back({{"name", outside.name()}, {"addresses", outside.addresses()}});
     if (!outside.ports().empty()) tree["outside"].back()["ports"] = outside.ports();
   }
+  for (const auto& call : catalog.declared())
+    tree["declared"].push_back({{"from", call.from()}, {"calls", call.to()}});
   for (const auto& rule : catalog.adopt()) tree["adopt"].push_back(WriteRule(rule));
   for (const auto& rule : catalog.never()) tree["never"].push_back(WriteNeverRule(rule));
   return tree;

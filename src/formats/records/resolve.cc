@@ -11,6 +11,7 @@
 
 #include "engine/catalog/usual_socket.h"
 #include "formats/records/channel_draft.h"
+#include "formats/records/held_arrivals.h"
 #include "formats/records/leads.h"
 #include "formats/records/path_names.h"
 #include "formats/records/refusals.h"
@@ -71,6 +72,7 @@ class SpanBuilder {
     AddOwnersOfUnlistedPorts();
     AddRefusals(catalog_, owners_, batches_, result_);
     for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
+    for (Channel& channel : result_.channels) TakeReplyTrials(channel, result_.reply_trials);
     AddUnixCalls(owners_, batches_, result_);
     AddTraces(owners_, batches_, result_);
     return std::move(result_);

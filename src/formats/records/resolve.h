@@ -18,7 +18,7 @@ struct RoutedTrials {
   std::vector<Swap> swaps;
 
   void MoveInto(HostSpan& span) && {
-    span.reply_trials = std::move(replies);
+    span.reply_trials.insert(span.reply_trials.end(), replies.begin(), replies.end());
     span.swaps = std::move(swaps);
   }
 };
@@ -35,8 +35,8 @@ struct Parties {
 Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints& ends, Direction direction,
                        bool udp = false);
 
-// `batches` are all of the host's records for the span, each once. `reply_trials` is left empty. Refused
-// handshakes count nowhere, nor do the trials that earlier releases made on connections.
+// `batches` are all of the host's records for the span, each once. `reply_trials` gets only the host's own.
+// Refused handshakes count nowhere, nor do the trials that earlier releases made on connections.
 //
 // With Sensor::kConnections, a connection that starts in the span and is known to end just after it still has
 // its reply here, later than kWholeSpan.

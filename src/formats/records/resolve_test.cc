@@ -19,6 +19,26 @@ TEST(Resolve, DatagramsThatTheAgentOnlyCountedHaveNoDirection) {
       << "with only connections";
 }
 
+TEST(Resolve, AReplyThatItsCallerHeldLooksLikeOneThatItsServerHeld) {
+  ChannelRecord call = Call("10.0.0.3", 8001, 0);
+  call.replies = {{.at = 1000, .name = 1}, {.at = 1500, .name = 2}, {.at = 9000, .name = 3}};
+  const Coin mark = {.odds = 100, .hold_us = 2000, .marked = true, .held_us = 2050};
+  call.trials = {{.at = 1000, .name = 1, .coin = mark},
+                 {.at = 9000, .name = 3, .coin = {.odds = 100, .hold_us = 2000}},
+                 {.at = 9500, .name = 4, .coin = mark}};
+  const HostSpan span = Resolve({WithOwners({}, {call})});
+  const Channel& channel = span.channels.at(0);
+  EXPECT_THAT(channel.trials, IsEmpty());
+  EXPECT_THAT(channel.replies,
+              ElementsAre(testing::Field(&Message::at, 1500), testing::Field(&Message::at, 3050),
+                          testing::Field(&Message::at, 9000)));
+  ASSERT_EQ(span.reply_trials.size(), 2) << "the last reply was not listed";
+  EXPECT_EQ(span.reply_trials[0].name, channel.replies[1].name);
+  EXPECT_EQ(span.reply_trials[0].coin.held_us, 2050);
+  EXPECT_EQ(span.reply_trials[0].service, 1);
+  EXPECT_EQ(span.reply_trials[0].server, 2);
+}
+
 TEST(Resolve, AConnectionIsARequestAndAReply) {
   const HostSpan span = ResolveFlows({Inbound(kStart, StartKind::kConnection, kMark)});
   ASSERT_EQ(span.channels.size(), 1);

@@ -66,7 +66,7 @@ class Writer {
   }
 
   void AddAffected() {
-    std::array<uint32_t, 3> standings{};
+    std::array<uint32_t, static_cast<size_t>(Standing::kDeclared) + 1> standings{};
     for (const ServiceId id : Ranked(spread_, [this](ServiceId id) { return HitPerSecond(id).low; })) {
       ++standings[static_cast<size_t>(spread_.StandingOf(id))];
       CountBasis(spread_.BasisOf(id), answer_);

@@ -16,6 +16,26 @@ TEST(Dependencies, AreRankedByTheWaitsOfOneRequest) {
                    "It waits most often for: auth (gain ~1), orders (gain ~0.5), ledger (gain ~0.2)."}));
 }
 
+TEST(Dependencies, ADeclaredCallIsFollowedAndNeverProved) {
+  pb::Map map = ShopMap();
+  for (const auto& [from, to] : {std::pair("ledger", "auth"), {"orders", "auth"}, {"ledger", "atuh"}}) {
+    pb::Catalog::DeclaredCall& call = *map.mutable_catalog()->add_declared();
+    call.set_from(from);
+    call.set_to(to);
+  }
+  const Graph graph = GraphOf(map);
+  const pb::Dependencies answer = FindDependencies(graph, "ledger");
+  ASSERT_EQ(answer.dependencies_size(), 1);
+  EXPECT_EQ(answer.dependencies(0).service(), "auth");
+  EXPECT_EQ(answer.dependencies(0).basis(), "possible");
+  EXPECT_EQ(answer.dependencies(0).dependence(), "declared");
+  EXPECT_THAT(answer.unknowns().warnings(), testing::Contains(testing::HasSubstr("ledger calls atuh")));
+  EXPECT_THAT(graph.Callees(graph.Find("ledger")), testing::IsEmpty()) << "it is no seen call";
+  const pb::Dependencies of_orders = FindDependencies(graph, "orders");
+  for (const pb::BlastRadius::Hit& hit : of_orders.dependencies())
+    EXPECT_NE(hit.dependence(), "declared") << "what is proved stays so";
+}
+
 TEST(Dependencies, TheTimeOfACalleeIsThatOfAllCallsToIt) {
   const Graph graph = GraphOf(ShopMap());
   pb::HealthCounts health;

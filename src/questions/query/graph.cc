@@ -102,6 +102,10 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
     nodes_.push_back({&service});
   }
   IndexEdges();
+  for (const pb::Catalog::DeclaredCall& call : map_->catalog().declared()) {
+    const auto [from, to] = std::pair(Find(call.from()), Find(call.to()));
+    if (from != kNoService && to != kNoService && from != to) nodes_[to].declared_callers.push_back(from);
+  }
   const auto intern_ends = [this](const auto& pairs) {
     for (const auto& pair : pairs) {
       Intern(pair.from());
@@ -345,6 +349,11 @@ void Graph::AddLeaps(Node& node, std::vector<size_t>& places) {
     Call& step = node.steps_into[places[arc.other]];
     step.depends = arc.edge;
     step.stale = arc.edge->stale() && (step.stale || step.standing != Standing::kWaits);
+  }
+  for (const ServiceId caller : node.declared_callers) {
+    if (places[caller] != kAbsent) continue;
+    places[caller] = node.steps_into.size();
+    node.steps_into.push_back({.other = caller, .standing = Standing::kDeclared, .leap = true});
   }
 }
 

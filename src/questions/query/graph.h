@@ -29,7 +29,7 @@ struct Arc {
 };
 
 // How much is known of a call, from most to least.
-enum class Standing : uint8_t { kWaits, kProved, kSeen };
+enum class Standing : uint8_t { kWaits, kProved, kSeen, kDeclared };
 
 struct StepRates {
   Interval gain;  // measured, or else what it would be if every call were waited for
@@ -52,7 +52,7 @@ struct Call {
   Interval calls_per_s;  // these two are as in CallRate
   Interval calls_range;
   const pb::Edge* depends = nullptr;
-  bool leap = false;      // no call is known to join the two, but a `depends` or `reaches` edge does
+  bool leap = false;      // no call is known to join the two, but an edge or the operator does
   bool no_delay = false;  // a test has ruled out that the caller waits
   bool implied = false;   // a longer `depends` edge can only have come through it
   // Its replies delay the caller's messages to its clients, which are not shown to be answers.
@@ -183,6 +183,7 @@ class Graph {
     std::vector<Ceiling> ceilings_into;
     std::vector<Ceiling> ceilings_from;
     std::vector<const Channel*> unexplained;
+    std::vector<ServiceId> declared_callers;
     bool untested = false;
     bool entry_point = false;
   };

@@ -11,7 +11,7 @@
 namespace ripplemap::query {
 namespace {
 
-constexpr const char* kDependences[] = {"waits", "calls", "seen"};                  // by Standing
+constexpr const char* kDependences[] = {"waits", "calls", "seen", "declared"};      // by Standing
 constexpr const char* kBases[] = {"measured", "inferred", "possible", "possible"};  // by Basis
 
 Standing StandingOfStep(const Call& step) { return step.waits() ? Standing::kWaits : step.standing; }
@@ -110,7 +110,7 @@ Basis Spread::BasisOf(ServiceId id) const {
 
 void Spread::DescribePath(ServiceId id, Route route, pb::BlastRadius::Hit& hit) const {
   for (hit.add_path(graph_.name(id)); route.unlisted == nullptr; route = ties_[id].route) {
-    if (route.step->leap) {
+    if (route.step->leap && route.step->standing != Standing::kDeclared) {
       const auto [caller, callee] =
           towards_callers() ? std::pair(id, route.previous) : std::pair(route.previous, id);
       std::vector<ServiceId> calls = ShortestCallPath(graph_, caller, callee, Standing::kSeen);

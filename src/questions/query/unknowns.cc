@@ -62,6 +62,15 @@ void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
   note(std::max<ptrdiff_t>(hosts - graph.map().unix_hosts_size(), 0), "host",
        "Unix sockets are not watched there, so local callers may be missing. That takes the agent's default "
        "sensor and Linux 6.3");
+  const auto& declared = graph.map().catalog().declared();
+  const auto misnamed = std::ranges::find_if(declared, [&](const pb::Catalog::DeclaredCall& call) {
+    return graph.Find(call.from()) == kNoService || graph.Find(call.to()) == kNoService;
+  });
+  if (misnamed != declared.end()) {
+    Warn(fmt::format("The catalog declares that {} calls {}, but one of them is no service.",
+                     misnamed->from(), misnamed->to()),
+         unknowns);
+  }
   if (graph.catalog().service_count() == 0) {
     unknowns.add_notes("This map has no catalog, so hosts, sites and labels are unknown.");
   }

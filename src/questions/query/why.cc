@@ -176,6 +176,10 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
                                       ? fmt::format(" It is {} that calls {}.", to, from)
                                       : fmt::format(" {} also calls {}.", to, from));
   }
+  if (std::ranges::any_of(graph.map().catalog().declared(), [&](const auto& declared) {
+        return declared.from() == from && declared.to() == to;
+      }))
+    why.mutable_verdict()->append(" The catalog declares this call, which proves nothing.");
   why.mutable_verdict()->append(Inference(graph, a, b));
   for (const pb::Edge& edge : why.edges()) {
     if (edge.has_why_no_gain())

@@ -66,7 +66,8 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
   if (messages_ >= kMaxToSum && at >= entry.needed_until)
     record.recorded_until = std::min(record.recorded_until, at);
   const bool listed = record.recorded_until == kWholeSpan || at < record.recorded_until;
-  const bool has_trial = (event.odds != 0 || event.marked != 0) && request == record.inbound;
+  const bool has_trial =
+      (event.odds != 0 || event.marked != 0) && event.swap == 0 && request == record.inbound;
   if ((listed || has_trial) && ++messages_ > kMaxMessages) return false;
   if (request) {
     ++record.request_count;
@@ -78,7 +79,7 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
         !request && event.extra_turn != 0 && (record.inbound || (event.alert != 0 && !record.udp));
     Message message = {
         .at = at, .name = goodbye ? kNameOfGoodbye : event.name, .connection = tuple.client_port};
-    if (request && !record.udp && !record.inbound)
+    if (request && !record.udp && !record.inbound && event.swap == 0)
       message.handshake_us = event.handshake_steps * kHandshakeStepUs;
     if (request && (!record.udp || event.opens != 0)) message.turn = TurnKindOf(event);
     (request ? record.requests : record.replies).push_back(message);

@@ -12,6 +12,7 @@
 
 #include "engine/catalog/plan_sockets.h"
 #include "engine/catalog/pods.h"
+#include "engine/mapper/plans/call_plans.h"
 #include "engine/mapper/plans/plan_shares.h"
 #include "plumbing/base/packed_addresses.h"
 
@@ -127,6 +128,7 @@ void Planner::SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& cata
   }
   if (std::exchange(hosts_[id].own_hash, own_hash) != own_hash) SetOwnRules(id, mine, catalog);
   SetReplyRules(id, RepliesAskedFor(mine, catalog), catalog);
+  SetCallRules(id, mine, catalog);
 }
 
 void Planner::SetSensor(HostId id, Sensor sensor) {
@@ -168,10 +170,8 @@ Planner::Asked Planner::RepliesAskedFor(std::span<const pb::Wish* const> wishes,
   absl::btree_map<std::pair<HostId, ServiceId>, std::pair<pb::TrialRule, std::vector<ServiceId>>> rules;
   for (const pb::Wish* wish : wishes) {
     if (wish->kind() != pb::Wish::ON_REPLIES) continue;
-    // Behind a shared address, any instance may answer.
-    const bool anywhere = std::ranges::count(wish->servers(), kNoHost) > 0;
-    const std::span<const HostId> named(wish->servers().data(), wish->servers_size());
-    for (const HostId server : anywhere ? catalog.HostsOf(wish->service()) : named) {
+    for (const HostId server : ServersOf(*wish, catalog)) {
+      if (catalog.host(server).agentless()) continue;
       auto& [rule, callers] = rules[{server, wish->service()}];
       KeepKeener(wish->rule(), rule);
       if (catalog.leases()) callers.push_back(wish->caller());
@@ -212,6 +212,18 @@ void Planner::SetReplyRules(HostId client, Asked asked, const Catalog& catalog) 
   }
 }
 
+void Planner::SetCallRules(HostId id, std::span<const pb::Wish* const> wishes, const Catalog& catalog) {
+  for (const HostId holder : std::exchange(hosts_[id].holders, {})) {
+    hosts_[holder].calls.erase(id);
+    hosts_[holder].due = true;
+  }
+  for (const auto& [holder, plan] : PlanCalls(id, wishes, catalog)) {
+    hosts_[id].holders.push_back(holder);
+    hosts_[holder].calls[id] = plan.SerializeAsString();
+    hosts_[holder].due = true;
+  }
+}
+
 void Planner::MakeSiblingsDue(HostId id, const Catalog& catalog) {
   for (const ServiceId service : catalog.ServicesOn(id)) {
     if (!shard_.Has(service)) continue;
@@ -245,6 +257,10 @@ pb::OwnClients Planner::OwnClientsOf(ServiceId service, HostId server, const Cat
 std::string Planner::ShareOf(HostId id, const Catalog& catalog) const {
   const Host& host = hosts_[id];
   std::string share = host.whole_ports;
+  if (catalog.host(id).agentless()) return share;
+  if (host.holds) {
+    for (const auto& [wisher, calls] : host.calls) share += calls;
+  }
   if (!host.holds) return share;
   std::string rules;
   pb::InstancePlan name;

@@ -17,7 +17,8 @@
 namespace ripplemap {
 
 // Turns the hosts' wishes into rules for the injectors. A wish for marks on replies goes into the plan of
-// each server. Nothing needs weighing here, since the injectors hold no client's calls beyond its 2%.
+// each server, or into the client's own if the server has no agent. Nothing needs weighing here, since the
+// injectors hold no client's calls beyond its 2%.
 //
 // It also tells each instance which clients may be passing its service's own calls back: those that any of
 // the service's hosts has found, and those of its hosts that report nothing.
@@ -65,6 +66,8 @@ class Planner {
     absl::btree_map<ServiceId, std::string> own_rules;  // InstancePlans, from its own wishes
     absl::btree_map<std::pair<ServiceId, HostId>, std::string> reply_rules;  // by service here, and client
     absl::btree_map<ServiceId, pb::OwnClients> own_clients;                  // as it has found them
+    absl::btree_map<HostId, std::string> calls;  // HostPlans with CallPlans alone, by the host that wished
+    std::vector<HostId> holders;                 // whose `calls` have an entry of its
     bool holds = true;
     bool reports = false;
     std::optional<bool> reported;  // when the last shares were made
@@ -77,6 +80,7 @@ class Planner {
   static Asked RepliesAskedFor(std::span<const pb::Wish* const> wishes, const Catalog& catalog);
   void SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, const Catalog& catalog);
   void SetReplyRules(HostId client, Asked asked, const Catalog& catalog);
+  void SetCallRules(HostId id, std::span<const pb::Wish* const> wishes, const Catalog& catalog);
   void MakeSiblingsDue(HostId id, const Catalog& catalog);
   pb::OwnClients OwnClientsOf(ServiceId service, HostId server, const Catalog& catalog) const;
   std::string ShareOf(HostId id, const Catalog& catalog) const;

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <map>
 #include <set>
+#include <span>
 
 #include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/packed_addresses.h"
@@ -59,22 +60,52 @@ std::vector<Listener> ParseSockets(const PlanSockets& sockets) {
   return parsed;
 }
 
+// The keener of two rules for one key stays.
+void AddRule(const RuleKey& key, const pb::TrialRule& rule, bool swaps, uint32_t budget_ppm,
+             Table<RuleKey, TrialRule>& rules) {
+  const TrialRule limited = RuleWithinLimits({.share = rule.share(),
+                                              .odds = rule.odds(),
+                                              .budget_ppm = rule.budget_ppm(),
+                                              .longest_hold_us = rule.longest_hold_us(),
+                                              .yields = rule.yields() ? 1U : 0U,
+                                              .until_us = rule.until_us(),
+                                              .swaps = swaps ? 1U : 0U},
+                                             budget_ppm);
+  if (limited.share == 0) return;
+  TrialRule& kept = rules.try_emplace(key, limited).first->second;
+  if (uint64_t{limited.share} * limited.odds >= uint64_t{kept.share} * kept.odds) kept = limited;
+}
+
 void AddRules(const pb::InstancePlan& instance, uint32_t id, Table<RuleKey, TrialRule>& rules) {
   const auto add = [&](TrialKind kind, const WireAddress& client, const pb::TrialRule& rule) {
-    const TrialRule limited = RuleWithinLimits({.share = rule.share(),
-                                                .odds = rule.odds(),
-                                                .budget_ppm = rule.budget_ppm(),
-                                                .longest_hold_us = rule.longest_hold_us(),
-                                                .yields = rule.yields() ? 1U : 0U,
-                                                .until_us = rule.until_us()},
-                                               instance.budget_ppm());
-    if (limited.share != 0) rules[{.client = client, .instance = id, .kind = kind}] = limited;
+    AddRule({.client = client, .instance = id, .kind = kind}, rule, false, instance.budget_ppm(), rules);
   };
   add(kTrialOnRequest, {}, instance.on_requests());
+  AddRule({.instance = id, .kind = kTrialOnRequest}, instance.swap(), true, instance.budget_ppm(), rules);
   for (const pb::InstancePlan::ReplyRule& reply : instance.on_replies()) {
     for (const std::string& client : reply.client_addresses()) {
       add(kTrialOnReply, ParseAddress(client), reply.rule());
     }
+  }
+}
+
+// `callers` has the accounts of the plan's instances. A process that answers for none follows all their
+// rules.
+void AddRules(const pb::CallPlan& calls, uint32_t id, const pb::HostPlan& plan,
+              std::span<const uint32_t> callers, Table<RuleKey, TrialRule>& rules) {
+  const auto add = [&](uint32_t caller, bool wants_replies, uint32_t budget_ppm) {
+    RuleKey key = {.client = {{caller}}, .instance = id, .kind = kTrialOnRequest};
+    AddRule(key, calls.swap(), true, budget_ppm, rules);
+    key.kind = kTrialOnReply;
+    if (wants_replies) AddRule(key, calls.on_replies(), false, budget_ppm, rules);
+  };
+  add(0, false, calls.budget_ppm());
+  for (int i = 0; i < plan.instances_size(); ++i) {
+    const pb::InstancePlan& instance = plan.instances(i);
+    const uint32_t budget_ppm = std::min(calls.budget_ppm(), instance.budget_ppm());
+    const bool wants_replies = instance.service() == calls.caller();
+    if (callers[i] != 0) add(callers[i], wants_replies, budget_ppm);
+    if (wants_replies) add(0, true, budget_ppm);
   }
 }
 
@@ -203,6 +234,17 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     for (const Address& client : unsure) own_clients[{ToWire(client), ids.back()}] = false;
     for (const Address& client : own) own_clients[{ToWire(client), ids.back()}] = true;
   }
+  std::map<std::pair<uint32_t, uint32_t>, uint32_t> called;  // accounts, by service and host
+  for (const pb::CallPlan& calls : plan.calls()) {
+    std::vector<Listener> sockets = ParseSockets(calls.listeners());
+    if (sockets.empty()) continue;
+    for (Listener& socket : sockets) socket.udp |= kCalledSocket;
+    uint32_t& id = called[{calls.service(), calls.server()}];
+    if (id == 0) id = accounts.Take(sockets);
+    for (const Listener& socket : sockets) listeners[socket] = id;
+    terms[id] = {.longest_request_us = LongestRequestUs(calls.longest_request_ms())};
+    AddRules(calls, id, plan, ids, rules);
+  }
   Table<WireAddress, bool> spared;
   for (const Address& client : UnpackAddresses(plan.spared_clients())) spared[ToWire(client)] = true;
   for (const Address& client : UnpackAddresses(plan.found_clients())) spared[ToWire(client)] = false;
@@ -223,6 +265,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
   LoadDoubts(plan, programs);
   programs.listeners().Replace(listeners);
   programs.rules().Replace(rules);
+  programs.control().holds_calls = called.empty() ? 0 : 1;
   programs.RefreshRules();
   accounts.CloseIdleOnes();
   return ids;

@@ -175,6 +175,7 @@ void Owners::Restrict(pb::HostPlan& plan) const {
     if (!is_missing && !strangers_.contains(service) && RivalsAt(instance) == nullptr) continue;
     instance.set_budget_ppm(0);
     instance.clear_on_requests();
+    instance.clear_swap();
     instance.clear_on_replies();
   }
 }

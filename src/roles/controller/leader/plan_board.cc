@@ -21,15 +21,17 @@ std::set<HostId> Difference(const std::set<HostId>& a, const std::set<HostId>& b
 
 }  // namespace
 
+PlanLimits PlanBoard::MakeLimits() const {
+  return {*catalog_, policy_, paused_sites_, reported_, holder_changes_.Waiting()};
+}
+
 void PlanBoard::ResetLimits() {
-  if (catalog_) limits_ = PlanLimits(*catalog_, policy_, paused_sites_, reported_);
+  if (catalog_) limits_ = MakeLimits();
   sent_.clear();
 }
 
 void PlanBoard::ReviseLimits() {
-  if (catalog_ &&
-      !std::exchange(limits_, PlanLimits(*catalog_, policy_, paused_sites_, reported_)).CutLike(limits_))
-    RenewAll();
+  if (catalog_ && !std::exchange(limits_, MakeLimits()).CutLike(limits_)) RenewAll();
 }
 
 void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plans changed) {
@@ -41,6 +43,7 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plan
   } else if (catalog != catalog_) {
     catalog_ = std::move(catalog);
     plans_.resize(catalog_->host_count());
+    holder_changes_.Follow(*catalog_, clock_.Steady());
     ResetLimits();
   }
   for (; !changed.empty(); changed.erase(changed.begin())) {
@@ -59,7 +62,7 @@ void PlanBoard::Vouch(const pb::Policy& policy, Micros asked_at) {
     if (silence > kLongestUntold) reported_[host->first].unheard_since = clock_.Now() - silence;
     host = silence > kLongestUntold ? told_at_.erase(host) : std::next(host);
   }
-  if (told_at_.size() != heard) ReviseLimits();
+  if (holder_changes_.EndWaits(clock_.Steady()) || told_at_.size() != heard) ReviseLimits();
   if (google::protobuf::util::MessageDifferencer::Equals(policy, policy_)) return;
   policy_ = policy;
   ResetLimits();
@@ -166,6 +169,7 @@ std::set<HostId> PlanBoard::Unread(const std::string& site) const {
 void PlanBoard::SpareUnread(pb::HostPlan& plan) const {
   for (const auto& entry : unread_) {
     const Unheard& hosts = entry.second;
+    if (hosts.holders.contains(plan.host())) plan.clear_calls();
     for (pb::InstancePlan& instance : *plan.mutable_instances()) {
       if (hosts.holders.contains(plan.host())) ClearRules(instance);
       auto& rules = *instance.mutable_on_replies();

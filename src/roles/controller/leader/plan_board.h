@@ -14,6 +14,7 @@
 #include "plumbing/base/clock.h"
 #include "proto/archive.pb.h"
 #include "proto/collector.pb.h"
+#include "roles/controller/leader/holder_changes.h"
 #include "roles/controller/leader/namesakes.h"
 #include "roles/controller/leader/plan_limits.h"
 
@@ -84,6 +85,7 @@ class PlanBoard {
 
   void Renew(HostId host) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RenewAll() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  PlanLimits MakeLimits() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ReviseLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns whether they have changed.
@@ -106,6 +108,7 @@ class PlanBoard {
   std::map<std::string, Micros> told_at_
       ABSL_GUARDED_BY(mutex_);  // by the steady clock, of those that are heard
   Namesakes namesakes_ ABSL_GUARDED_BY(mutex_);
+  HolderChanges holder_changes_ ABSL_GUARDED_BY(mutex_){kFreshness};
   PlanLimits limits_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Sent> sent_ ABSL_GUARDED_BY(mutex_);  // by site, since the limits last changed
   Micros fresh_until_ ABSL_GUARDED_BY(mutex_) = 0;

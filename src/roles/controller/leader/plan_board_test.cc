@@ -48,6 +48,59 @@ class Plans : public testing::Test {
   pb::Policy policy_;
 };
 
+// Host h0 is asked to hold its calls to s1, and h1 to hold s1's requests, as by shards with two catalogs.
+class Holders : public Plans {
+ protected:
+  void Declare(bool agentless, uint32_t holder_version) {
+    pb::Catalog catalog = SmallCatalog(3);
+    catalog.mutable_hosts(1)->set_agentless(agentless);
+    catalog.mutable_hosts(1)->set_holder_version(holder_version);
+    pb::HostPlan caller;
+    pb::CallPlan& calls = *caller.add_calls();
+    calls.set_service(1);
+    calls.set_server(1);
+    calls.set_budget_ppm(kFullBudgetPpm);
+    board_.Post(7, std::make_shared<const Catalog>(catalog),
+                {{0, PlanOf(0).second + caller.SerializeAsString()}});
+  }
+  std::string HoldersAfter(Micros time) {
+    clock_.Advance(time);
+    board_.Vouch(policy_, clock_.Steady());
+    return fmt::format("{}{}", Pushed("h0").calls().empty() ? "" : "caller",
+                       RulesOf("h1").empty() ? "" : "server");
+  }
+};
+
+TEST_F(Holders, APathHasOneAndNoneForAMinuteAfterAChange) {
+  Declare(true, 0);
+  EXPECT_EQ(HoldersAfter(0), "caller");
+  for (const bool agentless : {false, true}) {
+    Declare(agentless, 2 + agentless);
+    EXPECT_EQ(HoldersAfter(0), "");
+    EXPECT_EQ(HoldersAfter(kBudgetMemoryUs + PlanBoard::kFreshness), "");
+    EXPECT_EQ(HoldersAfter(kSecond), agentless ? "caller" : "server");
+  }
+  Declare(true, 3);
+  EXPECT_EQ(HoldersAfter(0), "caller") << "other changes of the catalog stop nothing";
+}
+
+TEST_F(Holders, ACallerKeepsToPausesAndToTheExemptionsOfBothEnds) {
+  Declare(true, 0);
+  for (const char* service : {"s0", "s1"}) {
+    (*policy_.mutable_budget_ppm())[service] = 0;
+    EXPECT_EQ(HoldersAfter(0), "");
+    policy_.Clear();
+  }
+  policy_.set_paused(true);
+  EXPECT_EQ(HoldersAfter(0), "");
+  policy_.Clear();
+  (*policy_.mutable_budget_ppm())["s1"] = 500;
+  ASSERT_EQ(HoldersAfter(0), "caller");
+  EXPECT_EQ(Pushed("h0").calls(0).budget_ppm(), 500);
+  board_.SetUnread("east", {0});
+  EXPECT_EQ(HoldersAfter(0), "");
+}
+
 TEST_F(Plans, AreFreshForUnderTwoSecondsAfterEtcdWasAsked) {
   EXPECT_FALSE(board_.MakePush("east"));
   board_.Vouch(policy_, clock_.Steady());

@@ -207,12 +207,17 @@ std::set<HostId> ExemptHosts(const Catalog& catalog, const pb::Policy& policy) {
 }
 
 PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
-                       const std::set<std::string>& paused_sites, const ToldByHost& told)
+                       const std::set<std::string>& paused_sites, const ToldByHost& told,
+                       std::set<HostId> changing_holder)
     : catalog_(&catalog),
       allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()),
-      spared_(ExemptHosts(catalog, policy)) {
-  for (const pb::Catalog::Host& host : catalog.data().hosts())
+      spared_(ExemptHosts(catalog, policy)),
+      changing_holder_(std::move(changing_holder)) {
+  for (const pb::Catalog::Host& host : catalog.data().hosts()) {
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
+    // A shard may still go by a catalog with other holders.
+    allow_all_ &= !host.agentless() && host.holder_version() == 0;
+  }
   for (ServiceId id = 0; id < catalog.service_count(); ++id)
     budget_ppm_.push_back(ripplemap::BudgetOf(policy, catalog, id));
   allow_all_ &=
@@ -252,25 +257,41 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
 
 bool PlanLimits::CutLike(const PlanLimits& other) const {
   return budget_ppm_ == other.budget_ppm_ && spared_ == other.spared_ &&
-         spared_addresses_ == other.spared_addresses_ && spared_in_cluster_ == other.spared_in_cluster_ &&
-         doubts_ == other.doubts_;
+         changing_holder_ == other.changing_holder_ && spared_addresses_ == other.spared_addresses_ &&
+         spared_in_cluster_ == other.spared_in_cluster_ && doubts_ == other.doubts_;
 }
 
 void PlanLimits::Apply(pb::HostPlan& plan) const {
+  const bool is_holder = !catalog_->host(plan.host()).agentless() && !changing_holder_.contains(plan.host());
   for (pb::InstancePlan& instance : *plan.mutable_instances()) {
     const uint32_t allowed = budget_ppm_.at(instance.service());
     instance.set_budget_ppm(std::min(instance.budget_ppm(), allowed));
-    if (paused_.at(plan.host()) || allowed == 0) ClearRules(instance);
+    if (paused_.at(plan.host()) || allowed == 0 || !is_holder) ClearRules(instance);
     RemoveIf(*instance.mutable_on_replies(), [&](const pb::InstancePlan::ReplyRule& rule) {
       return spared_.contains(rule.client_host()) || paused_.at(rule.client_host());
     });
   }
+  LimitCalls(plan);
   SpareExemptCallers(plan);
+}
+
+// The agent lowers each rule to the budget of the instance whose process makes the call.
+void PlanLimits::LimitCalls(pb::HostPlan& plan) const {
+  if (paused_.at(plan.host()) || spared_.contains(plan.host()) || !spared_addresses_) plan.clear_calls();
+  for (pb::CallPlan& calls : *plan.mutable_calls())
+    calls.set_budget_ppm(std::min(calls.budget_ppm(), budget_ppm_.at(calls.service())));
+  RemoveIf(*plan.mutable_calls(), [&](const pb::CallPlan& calls) {
+    return calls.budget_ppm() == 0 || !catalog_->host(calls.server()).agentless() ||
+           changing_holder_.contains(calls.server());
+  });
 }
 
 void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
   if (!spared_addresses_) {
-    for (pb::InstancePlan& instance : *plan.mutable_instances()) instance.clear_on_requests();
+    for (pb::InstancePlan& instance : *plan.mutable_instances()) {
+      instance.clear_on_requests();
+      instance.clear_swap();
+    }
     return;
   }
   const pb::SourceHost* node = catalog_->NodeOf(plan.host());

@@ -28,12 +28,13 @@ class PlanLimits {
   static constexpr size_t kMostToldPods = 1000;
 
   PlanLimits() = default;
-  // `catalog` must outlive the limits.
+  // `catalog` must outlive the limits. Nobody holds the exchanges of the instances on `changing_holder`.
   PlanLimits(const Catalog& catalog, const pb::Policy& policy, const std::set<std::string>& paused_sites,
-             const ToldByHost& told = {});
+             const ToldByHost& told = {}, std::set<HostId> changing_holder = {});
 
   // Lowers the plan's budgets, and removes the rules that would delay an exempt service's requests or calls,
-  // or whose effects nobody would analyse. Its IDs must be in the catalog.
+  // that are not for the host to follow, or whose effects nobody would analyse. Its IDs must be in the
+  // catalog.
   void Apply(pb::HostPlan& plan) const;
   // Whether Apply would leave every plan as it is.
   bool AllowAll() const { return allow_all_; }
@@ -41,13 +42,15 @@ class PlanLimits {
   bool CutLike(const PlanLimits& other) const;
 
  private:
+  void LimitCalls(pb::HostPlan& plan) const;
   void SpareExemptCallers(pb::HostPlan& plan) const;
 
   const Catalog* catalog_ = nullptr;
   bool allow_all_ = true;
-  std::vector<uint32_t> budget_ppm_;                  // by service
-  std::vector<bool> paused_;                          // by host
-  std::set<HostId> spared_;                           // where an exempt service runs
+  std::vector<uint32_t> budget_ppm_;  // by service
+  std::vector<bool> paused_;          // by host
+  std::set<HostId> spared_;           // where an exempt service runs
+  std::set<HostId> changing_holder_;
   std::optional<std::string> spared_addresses_ = "";  // theirs, packed; nothing if there are too many
   // The same for the nodes of a cluster in which some of them are other pods', by its source.
   std::map<std::string, std::string, std::less<>> spared_in_cluster_;

@@ -199,6 +199,11 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
           .push_back(agent.host());
       continue;
     }
+    if (catalog.host(host).agentless()) {
+      hosts_by_problem["its agent holds nothing, since the catalog says `agent: false`"].push_back(
+          agent.host());
+      continue;
+    }
     reporting[host] = true;
     if (unread.contains(host)) {
       hosts_by_problem["no holds: no complete span of its records has been analysed lately"].push_back(
@@ -209,7 +214,7 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
   }
   for (HostId id = 0; id < catalog.host_count(); ++id) {
     const pb::Catalog::Host& host = catalog.host(id);
-    if (host.retired() || host.site() != site) continue;
+    if (host.retired() || host.agentless() || host.site() != site) continue;
     summary.set_hosts(summary.hosts() + 1);
     if (!reporting[id]) hosts_by_problem["no word from the agent"].push_back(host.name());
   }

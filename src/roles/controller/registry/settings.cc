@@ -28,6 +28,7 @@ void Replace(const pb::Catalog::Host& wanted, pb::Catalog::Host& host) {
   host.set_key(joined.key());
   host.set_certified_us(joined.certified_us());
   host.set_silent_since_us(joined.silent_since_us());
+  host.set_holder_version(joined.holder_version());
 }
 
 template <typename Entry>
@@ -59,6 +60,30 @@ void TakeAddressesFromSources(pb::Catalog& catalog) {
     auto& addresses = *host.mutable_addresses();
     const auto is_listed = [&](const std::string& address) { return listed.contains(canonical(address)); };
     addresses.erase(std::remove_if(addresses.begin(), addresses.end(), is_listed), addresses.end());
+  }
+}
+
+// Callers know a server only by its address, so a host that takes one takes its past too.
+void NoteNewHolders(const pb::Catalog& current, pb::Catalog& changed) {
+  const auto parse = [](const std::string& text) { return Address::Parse(text).value_or(Address()); };
+  absl::flat_hash_map<Address, int> had;  // a host in use comes before a retired one
+  for (const bool retired : {false, true}) {
+    for (int id = 0; id < current.hosts_size(); ++id) {
+      if (current.hosts(id).retired() != retired) continue;
+      for (const std::string& address : current.hosts(id).addresses()) had.emplace(parse(address), id);
+    }
+  }
+  for (int id = 0; id < changed.hosts_size(); ++id) {
+    pb::Catalog::Host& host = *changed.mutable_hosts(id);
+    if (host.retired()) continue;
+    bool is_new = id < current.hosts_size() && current.hosts(id).agentless() != host.agentless();
+    for (const std::string& address : host.addresses()) {
+      const auto found = had.find(parse(address));
+      if (found == had.end() || found->second == id) continue;
+      const pb::Catalog::Host& last = current.hosts(found->second);
+      is_new |= last.agentless() != host.agentless() || last.holder_version() != 0;
+    }
+    if (is_new) host.set_holder_version(changed.version());
   }
 }
 
@@ -105,6 +130,7 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
   *merged.mutable_outside() = wanted.outside();
   TakeAddressesFromSources(merged);
   *merged.mutable_never() = wanted.never();
+  *merged.mutable_declared() = wanted.declared();
   *merged.mutable_adopt() = wanted.adopt();
   const ListedCatalog throws_if_a_sources_host_has_gone(merged);
   if (current.version() > 0 && google::protobuf::util::MessageDifferencer::Equals(merged, current))
@@ -119,6 +145,7 @@ pb::Catalog NextVersion(const pb::Catalog& current, pb::Catalog changed) {
   }
   changed.set_version(current.version() + 1);
   changed.clear_applied_as();
+  NoteNewHolders(current, changed);
   return changed;
 }
 

@@ -28,6 +28,28 @@ TEST(MergeCatalog, NoChangeMakesNoVersion) {
   EXPECT_EQ(MergeCatalog(MergeCatalog({}, SmallCatalog(3)), SmallCatalog(3)).version(), 1);
 }
 
+TEST(MergeCatalog, NotesWhenAnAddressGainsOrLosesItsAgent) {
+  pb::Catalog wanted = SmallCatalog(2);
+  wanted.mutable_hosts(0)->set_agentless(true);
+  pb::Catalog current = MergeCatalog({}, wanted);
+  const auto apply = [&] {
+    current = MergeCatalog(current, wanted);
+    std::vector<uint32_t> versions;
+    for (const pb::Catalog::Host& host : current.hosts()) versions.push_back(host.holder_version());
+    return versions;
+  };
+  EXPECT_THAT(apply(), testing::ElementsAre(0, 0));
+  wanted.mutable_hosts(1)->set_agentless(true);
+  EXPECT_THAT(apply(), testing::ElementsAre(0, 2));
+  EXPECT_THAT(apply(), testing::ElementsAre(0, 2));
+  wanted.mutable_hosts(0)->set_name("renamed");
+  wanted.mutable_hosts(0)->set_agentless(false);
+  wanted.mutable_services(0)->set_hosts(0, "renamed");
+  EXPECT_THAT(apply(), testing::ElementsAre(0, 2, 3));
+  (*wanted.mutable_services(0)->mutable_labels())["team"] = "pay";
+  EXPECT_THAT(apply(), testing::ElementsAre(0, 2, 3));
+}
+
 TEST(MergeCatalog, RefusesABadCatalog) {
   pb::Catalog wanted = SmallCatalog(2);
   wanted.mutable_services(1)->set_name("s0");

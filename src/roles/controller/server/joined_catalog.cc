@@ -107,6 +107,7 @@ pb::Catalog::Host AsOrdered(pb::Catalog::Host host) {
   host.clear_key();
   host.clear_certified_us();
   host.clear_silent_since_us();
+  host.clear_holder_version();
   return host;
 }
 

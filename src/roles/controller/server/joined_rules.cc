@@ -15,6 +15,8 @@ using AdoptionRule = pb::Catalog::AdoptionRule;
 
 std::string NameOf(const auto& rule) { return rule.name(); }
 
+std::string NameOf(const pb::Catalog::DeclaredCall& call) { return call.from() + " calls " + call.to(); }
+
 // The programs that it chooses.
 std::string NameOf(AdoptionRule rule) {
   rule.clear_name();
@@ -98,18 +100,21 @@ void JoinRules(const PartedCatalogs& catalogs, const Overrule& overrule, pb::Cat
   *joined.mutable_never() = Join(first.never(), earlier.never(), later.never(), overrule);
   *joined.mutable_outside() = Join(first.outside(), earlier.outside(), later.outside(), overrule);
   *joined.mutable_adopt() = Join(first.adopt(), earlier.adopt(), later.adopt(), overrule);
+  *joined.mutable_declared() = Join(first.declared(), earlier.declared(), later.declared(), overrule);
 }
 
 void AddRules(const pb::Catalog& catalog, pb::Catalog& all) {
   all.mutable_never()->MergeFrom(catalog.never());
   all.mutable_outside()->MergeFrom(catalog.outside());
   all.mutable_adopt()->MergeFrom(catalog.adopt());
+  all.mutable_declared()->MergeFrom(catalog.declared());
 }
 
 void KeepKnownRules(const pb::Catalog& known, pb::Catalog& first) {
   KeepKnown(known.never(), *first.mutable_never());
   KeepKnown(known.outside(), *first.mutable_outside());
   KeepKnown(known.adopt(), *first.mutable_adopt());
+  KeepKnown(known.declared(), *first.mutable_declared());
 }
 
 }  // namespace ripplemap::controller

@@ -21,10 +21,10 @@ RIPPLE_INLINE uint32_t InstanceAt(struct Listener socket) {
   return instance ? *instance : 0;
 }
 
-RIPPLE_INLINE const struct TrialRule* FindRule(const struct Visit* visit, uint32_t instance,
+RIPPLE_INLINE const struct TrialRule* FindRule(const struct Visit* visit, const struct Flow* flow,
                                                enum TrialKind kind) {
-  struct RuleKey key = {.instance = instance, .kind = kind};
-  if (kind == kTrialOnReply) key.client = ClientAddress(visit);
+  struct RuleKey key = {.client = {{flow->caller}}, .instance = flow->instance, .kind = kind};
+  if (kind == kTrialOnReply && flow->serves) key.client = ClientAddress(visit);
   return bpf_map_lookup_elem(&rules, &key);
 }
 
@@ -57,6 +57,7 @@ RIPPLE_INLINE bool IsFromExemptClient(const struct Visit* visit, const struct Fl
 }
 
 RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) {
+  if (!flow->serves && bpf_map_lookup_elem(&spared_clients, COPY(ClientAddress(visit)))) return true;
   return visit->spared || (visit->hook.loopback && control.spares_loopback) ||
          IsFromExemptClient(visit, flow);
 }
@@ -87,6 +88,28 @@ __noinline uint32_t FindAccount(const struct Visit* visit, struct Flow* flow) {
   return MayBeOwnCall(visit, flow, instance, its_terms) ? 0 : instance;
 }
 
+// The same for a call from this host, which has one only if its server has no agent.
+__noinline uint32_t FindAccountOfCall(const struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow || !control.holds_calls || visit->hook.loopback) return 0;
+  struct Listener socket = ServerSocket(visit);
+  socket.udp |= kCalledSocket;
+  const uint32_t* id = bpf_map_lookup_elem(&listeners, &socket);
+  const struct Terms* its_terms = id ? bpf_map_lookup_elem(&terms, COPY(*id)) : 0;
+  if (!id || !its_terms) return 0;
+  flow->client_is_here = true;
+  flow->longest_request_us = its_terms->longest_request_us;
+  // Whoever was the holder when its request left may have held that.
+  if (*id != flow->instance && !visit->from_client) flow->was_held = true;
+  return *id;
+}
+
+// For such a call. A process that is unknown may be any instance's, so it gets a number that no rule has.
+__noinline uint32_t CallerOf(const struct Flow* flow) {
+  if (!flow || flow->process == 0) return UINT32_MAX;
+  const uint32_t* instance = bpf_map_lookup_elem(&serving_processes, COPY(flow->process));
+  return instance ? *instance : 0;
+}
+
 // Every node has exempt pods on its network, and puts its address on the calls that come in at a NodePort.
 __noinline int JudgeClient(const struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return kVouchedClient;
@@ -95,7 +118,7 @@ __noinline int JudgeClient(const struct Visit* visit, struct Flow* flow) {
   if (its_terms->is_pod && bpf_map_lookup_elem(&local_addresses, COPY(ClientAddress(visit)))) return kOwnNode;
   if ((its_terms->is_pod && AreOfOneNetwork(ClientAddress(visit), ServerSocket(visit).address)) ||
       IsInPodNetwork(ClientAddress(visit))) {
-    return FindRule(visit, flow->instance, kTrialOnReply) ? kNamedPod : kPod;
+    return (flow->serves || flow->caller != 0) && FindRule(visit, flow, kTrialOnReply) ? kNamedPod : kPod;
   }
   return control.has_exempt_hosts && !flow->client_is_here ? JudgePlainClient(visit) : kVouchedClient;
 }
@@ -105,7 +128,8 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   flow->rules_version = control.rules_version;
   if (!flow->serves && visit->hook.container) NoteContainerClient(visit);
-  const uint32_t instance = FindAccount(visit, flow);
+  const uint32_t instance = flow->serves ? FindAccount(visit, flow) : FindAccountOfCall(visit, flow);
+  flow->caller = flow->serves || instance == 0 ? 0 : CallerOf(flow);
   if (instance != flow->instance) flow->deferred_messages = flow->deferred_bytes = 0;
   flow->instance = instance;
   flow->request_share = 0;
@@ -118,8 +142,10 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   flow->spared =
       flow->client_kind == kOwnNode || (flow->client_kind > kOwnNode && IsFromNewClient(visit, flow));
   if (flow->spared) return 0;
-  flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
-  flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
+  const struct TrialRule* on_requests = FindRule(visit, flow, kTrialOnRequest);
+  flow->request_share = ShareOf(on_requests);
+  flow->swaps = on_requests && on_requests->swaps;
+  flow->reply_share = ShareOf(FindRule(visit, flow, kTrialOnReply));
   return 0;
 }
 
@@ -154,12 +180,12 @@ RIPPLE_INLINE bool Defer(const struct Visit* visit, struct Flow* flow) {
 }
 
 // It has a loop, and stands alone so that the verifier checks it once.
-__noinline int AdvanceBudget(const struct Visit* visit, uint32_t id, uint32_t step) {
+__noinline int AdvanceBudget(const struct Visit* visit, uint32_t id, uint32_t size_class, uint32_t step) {
   struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
   if (!visit || !instance) return 0;
   const struct BudgetTime now = TimeOf(visit);
   bpf_spin_lock(&instance->lock);
-  AccountAdvanceOne(&instance->state.account, now, visit->cost.size_class, step);
+  AccountAdvanceOne(&instance->state.account, now, size_class, step);
   bpf_spin_unlock(&instance->lock);
   return 0;
 }
@@ -196,7 +222,8 @@ __noinline int Book(struct Visit* visit, struct Flow* flow, bool advanced) {
 // pays for that, if it can.
 RIPPLE_INLINE int Settle(struct Visit* visit, struct Flow* flow) {
   if (Book(visit, flow, false) != kNotAdvanced) return 0;
-  for (uint32_t step = 0; step < kBudgetsOfLoad; ++step) AdvanceBudget(visit, flow->instance, step);
+  for (uint32_t step = 0; step < kBudgetsOfLoad; ++step)
+    AdvanceBudget(visit, flow->instance, visit->cost.size_class, step);
   return Book(visit, flow, true);
 }
 
@@ -233,9 +260,10 @@ __noinline int PrepareMoment(struct Visit* visit, const struct Flow* flow, struc
   const uint32_t id = flow->instance;
   moment->kind = visit->from_client ? kTrialOnRequest : kTrialOnReply;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(id));
-  const struct TrialRule* rule = FindRule(visit, id, moment->kind);
+  const struct TrialRule* rule = FindRule(visit, flow, moment->kind);
   if (!instance || !rule) return false;
   moment->rule = *rule;
+  visit->budget_ppm = Least(rule->budget_ppm, kBudgetMaxPpm);
   moment->rule.share = rule->yields ? control.spare_share : control.trial_share;
   if (flow->overlap > 0 || flow->http2)
     moment->rule.longest_hold_us = Least(rule->longest_hold_us, kOverlappedHoldUs);
@@ -263,7 +291,6 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow, const struct Mom
 
   __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
   visit->trial = result;
-  visit->budget_ppm = Least(moment->rule.budget_ppm, kBudgetMaxPpm);
   if (result.outcome == kTrialMarked) NoteMark(visit, flow, LaneOfHold(result.hold_us));
   return 0;
 }

@@ -1,4 +1,5 @@
 // The agent's traffic-control programs: which hook does what.
+#include "roles/agent/kernel/bpf/callers.h"
 #include "roles/agent/kernel/bpf/capture.h"
 #include "roles/agent/kernel/bpf/exempt_sources.h"
 #include "roles/agent/kernel/bpf/failed_connects.h"
@@ -14,6 +15,7 @@
 #include "roles/agent/kernel/bpf/passage.h"
 #include "roles/agent/kernel/bpf/relayed_calls.h"
 #include "roles/agent/kernel/bpf/shadowed_sockets.h"
+#include "roles/agent/kernel/bpf/swaps.h"
 #include "roles/agent/kernel/bpf/sweep.h"
 #include "roles/agent/kernel/bpf/unix_calls.h"
 
@@ -21,7 +23,9 @@ __noinline int FollowPlan(struct __sk_buff* skb, struct Visit* visit, struct Flo
   if (!visit || !flow) return 0;
   if (MayShowRedirect(visit, flow)) NoteRedirect(skb, visit, flow);
   const bool greets = flow->greeting && visit->from_client && flow->greeting != GreetingOf(visit);
+  const bool calls = !flow->serves && flow->instance != 0 && visit->from_client && StartsMessage(visit);
   const bool stale = flow->rules_version != control.rules_version ||
+                     (calls && CallerOf(flow) != flow->caller) ||
                      (greets && IsFromNewClient(visit, flow) != flow->spared);
   if (stale) {
     CacheRules(visit, flow);
@@ -38,10 +42,16 @@ __noinline int FollowPlan(struct __sk_buff* skb, struct Visit* visit, struct Flo
 DEFINE_MAP(moment_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct Moment);
 
 RIPPLE_INLINE void TryHold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
-  if (MayShareHold(visit, flow)) return;
   struct Moment* moment = bpf_map_lookup_elem(&moment_scratch, COPY(0U));
-  if (moment && ComesBackUnchanged(skb, visit->hook.ingress) && PrepareMoment(visit, flow, moment))
-    RunTrial(visit, flow, moment);
+  if (!moment || MayShareHold(visit, flow) || !ComesBackUnchanged(skb, visit->hook.ingress) ||
+      !PrepareMoment(visit, flow, moment) || !AskCaller(visit, flow, kCouldPay)) {
+    return;
+  }
+  RunTrial(visit, flow, moment);
+  // Another CPU may have spent the caller's budget meanwhile.
+  if (visit->trial.odds != 0 && !AskCaller(visit, flow, kPaysTrial))
+    visit->trial = TrialRefused(kTrialNoBudget);
+  if (visit->swap && visit->trial.outcome == kTrialMarked) FlipSwap(visit, flow, moment);
   if (visit->trial.outcome == kTrialMarked) NoteNestedHold(visit, flow);
 }
 
@@ -88,11 +98,14 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   if (visit->leaving && StartsMessage(visit)) NoteSender(visit, flow);
   if (!visit->from_client && flow->held_period != 0) NoteHeldAnswer(flow);
   // A test finds a held message by its name, so nothing is held where messages are not recorded.
-  if (record_messages && flow->instance != 0 && !ServerIsNew(skb, visit, flow) &&
-      !ClientIsNewCallee(visit, flow)) {
+  if (record_messages && flow->instance != 0 &&
+      !(flow->serves && (ServerIsNew(skb, visit, flow) || ClientIsNewCallee(visit, flow)))) {
     NoteJumbo(skb, visit);
     if (CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit)) TryHold(skb, visit, flow);
+    if (visit->waits && visit->covered && visit->cost.messages != 0)
+      visit->covered = AskCaller(visit, flow, kPaysToWait);
   }
+  if (flow->owed_us != 0 && StartsMessage(visit) && !visit->on_answer) HoldOwedAnswer(skb, visit, flow);
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
   if (record_messages && StartsMessage(visit)) ReportMessage(visit, flow);
 }
@@ -153,9 +166,8 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   const bool follows = flow->holding != kHoldingNothing && JoinLane(skb, visit, flow);
   if (has_payload) OnPayload(skb, visit, flow);
   if (has_payload && IsDatagramBeforeNat(visit)) AwaitDelivery(visit, flow);
-  const int verdict = visit->trial.outcome == kTrialMarked ? Hold(skb, visit, flow)
-                      : follows                            ? Follow(skb, flow, MayWait(visit))
-                                                           : kPass;
+  const bool held = visit->trial.outcome == kTrialMarked && !visit->on_answer;
+  const int verdict = held ? Hold(skb, visit, flow) : follows ? Follow(skb, flow, MayWait(visit)) : kPass;
   if (ends) OnFinOrReset(visit, flow);
   return verdict;
 }

@@ -15,9 +15,18 @@ RIPPLE_INLINE bool IsChosen(uint32_t share) {
   return share != 0 && bpf_get_prandom_u32() % kTrialChanceScale < share;
 }
 
-RIPPLE_INLINE bool CanBeHeld(const struct Visit* visit, const struct Flow* flow) {
+RIPPLE_INLINE bool FitsHold(const struct Visit* visit, const struct Flow* flow) {
   return visit->packet.plain && visit->packet.ip_bytes != 0 && FitsLine(&visit->packet) &&
-         flow->holding == kHoldingNothing && !flow->was_held;
+         flow->holding == kHoldingNothing;
+}
+
+RIPPLE_INLINE bool CanBeHeld(const struct Visit* visit, const struct Flow* flow) {
+  return FitsHold(visit, flow) && !flow->was_held;
+}
+
+// A swap needs the next reply to be this request's answer.
+RIPPLE_INLINE bool SuitsRule(const struct Visit* visit, const struct Flow* flow) {
+  return !flow->swaps || (!visit->udp && flow->overlap == 0 && !flow->http2 && flow->open_messages == 1);
 }
 
 // Whether the other end is sure to see this reply as the start of a message, and it is no greeting.
@@ -99,7 +108,8 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
   const bool clear = visit->payload == kPayloadTurn || visit->in_stream ||
                      (StartsMessage(visit) && visit->silence_us >= kClearSilenceUs);
   const bool holdable = CanBeHeld(visit, flow) && (opens || !IsInBulk(visit, flow));
-  const bool chosen = clear && holdable && IsChosen(flow->request_share);
+  const bool chosen = clear && holdable && SuitsRule(visit, flow) && IsChosen(flow->request_share);
+  visit->swap = chosen && flow->swaps;
   if (chosen || !Defer(visit, flow)) Settle(visit, flow);
   return chosen;
 }

@@ -1,8 +1,10 @@
 // A call of an instance's that comes back by an unseen way is a request within a request. So where that is
 // suspected, the instance holds no two exchanges of which one may lie within the other. It is suspected of
-// the clients that the plan calls unsure, and of all clients while a callee is new.
+// the clients that the plan calls unsure, and of all clients while a callee is new. A call that the
+// instance's own agent holds is such an exchange for certain.
 #pragma once
 
+#include "engine/budget/swap.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 // A request that gets no answer is forgotten once the period after that of its hold has ended.
@@ -35,6 +37,24 @@ RIPPLE_INLINE bool IsSuspect(const struct Visit* visit, const struct Flow* flow,
   return flow->unsure || visit->now_us < nest->new_callee_until_us;
 }
 
+RIPPLE_INLINE bool HasOpenRequest(const struct Visit* visit, const struct Nest* nest,
+                                  uint64_t released_by_us) {
+  for (int i = 0; i < kOpenPeriods; ++i) {
+    const struct OpenRequests* open = &nest->open[i];
+    if (open->count != 0 && open->period + kOpenPeriods > PeriodOf(visit) &&
+        open->released_us <= released_by_us) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// For a call by the instance's process.
+RIPPLE_INLINE bool MayServeHeldRequest(const struct Visit* visit, uint32_t instance) {
+  const struct Nest* nest = NestOf(instance);
+  return !nest || HasOpenRequest(visit, nest, visit->now_us);
+}
+
 // Whether the visit's exchange may lie within one that was held, or around one.
 __noinline int MayShareHold(const struct Visit* visit, const struct Flow* flow) {
   if (!visit || !flow) return true;
@@ -43,20 +63,18 @@ __noinline int MayShareHold(const struct Visit* visit, const struct Flow* flow) 
   const uint64_t asked_us = visit->from_client ? visit->now_us : flow->requests.last_us;
   if (!visit->from_client && asked_us != 0 && !visit->in_stream && nest->suspect_held_us > asked_us)
     return true;
-  if (!IsSuspect(visit, flow, nest)) return false;
-  for (int i = 0; i < kOpenPeriods; ++i) {
-    const struct OpenRequests* open = &nest->open[i];
-    if (open->count != 0 && open->period + kOpenPeriods > PeriodOf(visit) && open->released_us <= asked_us)
-      return true;
-  }
-  return false;
+  return IsSuspect(visit, flow, nest) && HasOpenRequest(visit, nest, asked_us);
 }
 
 // For each hold.
 __noinline int NoteNestedHold(const struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
-  struct Nest* nest = NestOf(flow->instance);
+  struct Nest* nest = NestOf(flow->serves ? flow->instance : flow->caller);
   if (!nest) return 0;
+  if (!flow->serves) {
+    nest->suspect_held_us = visit->now_us + (visit->swap ? kLongestOwedUs : 0);
+    return 0;
+  }
   if (IsSuspect(visit, flow, nest)) nest->suspect_held_us = visit->now_us;
   if (!visit->from_client || visit->in_stream) return 0;
   const uint32_t period = flow->held_period = PeriodOf(visit);

@@ -6,7 +6,6 @@
 #include "roles/agent/kernel/bpf/nested_holds.h"
 
 enum {
-  kMaxServingProcesses = 4096,
   kMaxCallees = 16384,
   kCalleeDoubtUs = 20000000,
   kCalleeMemoryUs = 540000000,  // less than the analyzer's OwnCalls::kMemory
@@ -18,8 +17,6 @@ struct CalleeKey {
   uint32_t instance;
 };
 
-// The instance for which a process last answered.
-DEFINE_MAP(serving_processes, BPF_MAP_TYPE_LRU_HASH, 0, kMaxServingProcesses, uint32_t, uint32_t);
 // When it was last called.
 DEFINE_MAP(callees, BPF_MAP_TYPE_LRU_HASH, 0, kMaxCallees, struct CalleeKey, uint64_t);
 // Until when. 127.0.0.1 stands for every client on this host.

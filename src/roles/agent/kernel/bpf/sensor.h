@@ -101,7 +101,7 @@ __noinline int ReportMessage(struct Visit* visit, struct Flow* flow) {
   if (!flow->serves) {
     event.detail = flow->owner;
     event.alert = IsInTls(visit->bytes, kTlsAlert);
-    if (visit->from_client && visit->first && !visit->udp && flow->replies.last_us == 0 &&
+    if (visit->from_client && visit->first && !visit->udp && !visit->swap && flow->replies.last_us == 0 &&
         Since(visit, flow->since_us) < kAfterHandshakeUs &&
         Since(visit, flow->start_ns / 1000) < kLongestHandshakeUs) {
       event.time_ns = flow->start_ns;

@@ -8,7 +8,7 @@
 enum {
   // Raise when `instances`, `credits` or `line_state` change: a new agent takes them over from the
   // last.
-  kStateLayout = 8,
+  kStateLayout = 9,
 
   kMaxInstances = 4096,
   kMaxListeners = 16384,
@@ -20,6 +20,7 @@ enum {
   kMaxLocalAddresses = 65536,
   kMaxOtherAddresses = 4096,
   kMaxContainerClients = 4096,
+  kMaxServingProcesses = 4096,
   kMaxExemptSources = 256,
   kMaxInterfaces = 1024,
   kMaxFlows = 65536,
@@ -114,6 +115,8 @@ struct Event {
   uint8_t fresh_doubt : 1;  // as in Flow
   uint8_t undone : 1;       // it takes back the same event, whose datagram the firewall then dropped
   uint8_t alert : 1;        // it has the length of a TLS alert
+  uint8_t swap : 1;         // a request that a rule for swaps has drawn, or the answer that got its hold
+  uint8_t on_answer : 1;    // such a request is marked, and its answer is owed the hold
   uint32_t turn;  // 1 + its position in its ring. It is written last, and shows that the rest is there
 };
 
@@ -133,6 +136,7 @@ struct Control {
   uint64_t vouched_hash;  // of the list in `vouched_clients`, which is long and seldom changes
   uint32_t has_exempt_hosts;
   uint32_t is_exempt;
+  uint32_t holds_calls;      // some of the plan's listeners are other hosts'
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;
   uint32_t trial_share;  // as in HoldGovernor::Verdict, like the next, in 1/65536
@@ -156,6 +160,9 @@ struct Listener {
   uint16_t port;
   uint16_t udp;
 };
+
+// Added to Listener::udp for the socket of an instance with no agent, which this host calls.
+enum { kCalledSocket = 2 };
 
 // One for each instance that has been in a plan lately. Its key is a number above 0.
 struct InstanceState {
@@ -198,7 +205,7 @@ struct Balance {
 };
 
 struct RuleKey {
-  struct WireAddress client;  // all zero for requests
+  struct WireAddress client;  // all zero for requests. For this host's calls, the first word is Flow::caller
   uint32_t instance;
   uint32_t kind;  // a TrialKind
 };
@@ -247,6 +254,7 @@ struct Flow {
   uint32_t process;  // the ID of the one that the owner was learned from
   uint32_t rules_version;
   uint32_t instance;  // whose account it uses; 0 if it neither earns nor is held
+  uint32_t caller;    // of a call: the instance for which its process answers, or 0
   uint32_t longest_request_us;
   uint32_t request_share;
   uint32_t reply_share;
@@ -256,7 +264,8 @@ struct Flow {
   struct Connection connection;
   uint32_t held_period;  // see nested_holds.h; 0 unless a held request is unanswered
   struct Round round;
-  uint8_t lane;  // of its latest hold
+  uint16_t owed_us;  // the hold that a swap has put off until the answer
+  uint8_t lane;      // of its latest hold
   uint8_t spared;
   uint8_t client_kind;    // see new_clients.h, like the next
   uint8_t greeting;       // 0 unless its client must be known for a while
@@ -281,6 +290,7 @@ struct Flow {
   uint8_t had_full_datagram : 1;  // in reply to its latest request
   uint8_t from_old_pod : 1;       // see new_clients.h
   uint8_t unsure : 1;             // as in OwnClients of plan.proto
+  uint8_t swaps : 1;              // its rule for requests does
   uint8_t asked_bytes;            // of its latest request, up to 255
   uint8_t phase;
   uint8_t fins;              // a bit for each end that has sent one

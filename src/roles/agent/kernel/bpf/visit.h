@@ -33,8 +33,10 @@ struct Visit {
   uint8_t payload;
   bool first;       // of the payloads that were seen in its direction
   bool in_stream;   // its direction has had no turn for kStreamUs
-  bool extra_turn;  // as in Event, like the next
+  bool extra_turn;  // as in Event, like the next three
   bool ends_round;
+  bool swap;
+  bool on_answer;
   uint32_t name;
   uint32_t silence_us;
   uint32_t previous_bytes;  // of the message before it, in its direction
@@ -57,6 +59,8 @@ RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
   visit->covered = false;
   visit->extra_turn = false;
   visit->ends_round = false;
+  visit->swap = false;
+  visit->on_answer = false;
   visit->trial = TrialRefused(kTrialNotChosen);
 }
 
@@ -113,6 +117,8 @@ RIPPLE_INLINE void Describe(const struct Visit* visit, enum EventKind kind, stru
   event->udp = visit->udp;
   event->before_nat = visit->hook.ingress;
   event->name = visit->name;
+  event->swap = visit->swap;
+  event->on_answer = visit->on_answer;
   event->odds = visit->trial.odds;
   event->hold_us = visit->trial.hold_us;
   event->marked = visit->trial.outcome == kTrialMarked;

@@ -1,0 +1,213 @@
+// An agent that holds its host's calls to a server with no agent. The agent is on the node "server", as in
+// the other tests, so the store that it calls is on the node "client".
+#include <gmock/gmock.h>
+
+#include "engine/budget/swap.h"
+#include "plumbing/base/kernel_clocks.h"
+#include "plumbing/base/packed_addresses.h"
+#include "roles/agent/kernel/plan_loader.h"
+#include "tests/agent/rig/sockets.h"
+#include "tests/agent/traffic_fixture.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr uint16_t kStorePort = 5432;
+
+struct Link {
+  Descriptor client;
+  Descriptor server;
+};
+
+// Returns how long it took.
+Micros Pass(const Descriptor& from, const Descriptor& to) {
+  std::array<char, 100> message{};
+  const Micros start = MonotonicNow();
+  CheckSystem(send(from.get(), message.data(), message.size(), 0), "send");
+  CheckSystem(recv(to.get(), message.data(), message.size(), MSG_WAITALL), "recv");
+  return MonotonicNow() - start;
+}
+
+Link Dial(const char* node, const char* address, uint16_t port, const Descriptor& listener) {
+  Descriptor client;
+  VisitNode(node, [&] { client = Connect(address, port); });
+  return {std::move(client), Descriptor(CheckSystem(accept(listener.get(), nullptr, nullptr), "accept"))};
+}
+
+void SetKeen(pb::TrialRule& rule) {
+  rule.set_share(kTrialChanceScale);
+  rule.set_odds(kTrialMaxOdds);
+  rule.set_longest_hold_us(kLongestHoldUs);
+}
+
+// This process is the instance on Rig::kPort, and also its users and its store.
+class HeldCalls : public testing::Test {
+ protected:
+  struct Call {
+    Micros there = 0;
+    Micros back = 0;
+    Event request{};
+    Event reply{};
+  };
+
+  HeldCalls() {
+    VisitNode(kServer, [&] { service_ = Listen(Rig::kPort); });
+    VisitNode(kClient, [&] { store_ = Listen(kStorePort); });
+    calls_.set_service(1);
+    calls_.set_budget_ppm(kBudgetMaxPpm);
+    calls_.add_listeners()->set_port(kStorePort);
+    calls_.mutable_listeners(0)->set_address(TestNetwork::kClientV4);
+  }
+
+  // The rules get odds of a half, so that only the budgets limit the holds.
+  void Load() {
+    path_.Plan(plan_);
+    for (const RuleKey& key : path_.programs().rules().Keys(kMaxRules)) {
+      TrialRule rule = path_.programs().rules().Find(key).value();
+      if (rule.odds != 0) rule.odds = kTrialMaxOdds;
+      path_.programs().rules().Set(key, rule);
+    }
+  }
+  Call MakeCall(Micros work = 0) {
+    const Link link = Dial(kServer, TestNetwork::kClientV4, kStorePort, store_);
+    Call call{.there = Pass(link.client, link.server)};
+    SleepFor(work);
+    call.back = Pass(link.server, link.client);
+    for (const Event& event : path_.Events()) {
+      if (event.tuple.server_port != kStorePort) continue;
+      if (event.kind == kEventRequest) call.request = event;
+      if (event.kind == kEventReply) call.reply = event;
+    }
+    return call;
+  }
+  // Returns how many of that many calls had their replies held.
+  int MakeCalls(int count) {
+    int held = 0;
+    for (int i = 0; i < count; ++i) held += MakeCall().reply.marked;
+    return held;
+  }
+  // A request that makes that many calls. Returns the same.
+  int Serve(int calls) {
+    const Link user = Dial(kClient, TestNetwork::kServerV6, Rig::kPort, service_);
+    Pass(user.client, user.server);
+    const int held = MakeCalls(calls);
+    Pass(user.server, user.client);
+    return held;
+  }
+
+  TestNetwork network_;
+  BareDatapath path_;
+  Descriptor service_;
+  Descriptor store_;
+  pb::HostPlan plan_ = Rig::Plan(0, 0);
+  pb::CallPlan& calls_ = *plan_.add_calls();
+};
+
+TEST_F(HeldCalls, AWorkerHoldsRepliesAsTheyArriveWithinTwoPercentOfItsCalls) {
+  SetKeen(*calls_.mutable_on_replies());
+  Load();
+  int held = 0;
+  for (int calls = 1; calls <= 1000; ++calls) {
+    const Call call = MakeCall();
+    ASSERT_EQ(call.request.odds, 0);
+    if (call.reply.marked == 0) continue;
+    ASSERT_LE(50 * ++held, calls);
+    ASSERT_EQ(call.reply.side, kSideOutbound);
+    ASSERT_GE(call.back, call.reply.hold_us - 100);
+  }
+  EXPECT_GE(held, 12);
+}
+
+TEST_F(HeldCalls, AServicePaysFromItsOwnTwoPercentToo) {
+  SetKeen(*calls_.mutable_on_replies());
+  Load();
+  int held = Serve(0);
+  for (int requests = 2; requests <= 220; ++requests) {
+    held += Serve(10);
+    ASSERT_LE(50 * held, requests);
+  }
+  EXPECT_EQ(held, 4);
+  EXPECT_EQ(path_.instance().account.requests.in_window.held, 4U);
+}
+
+TEST_F(HeldCalls, ARequestMeetsOneHoldOfItsOwnAgentAtMost) {
+  constexpr Micros kRest = 200 * kMillisecond;
+  *plan_.mutable_instances(0) = Rig::Plan(100, 100).instances(0);
+  plan_.mutable_instances(0)->set_longest_request_ms(kRest / kRestInRequests / kMillisecond);
+  SetKeen(*calls_.mutable_on_replies());
+  Load();
+  Serve(0);
+  MakeCalls(500);
+  std::array<uint64_t, 2> held{};  // of calls, and of the instance's own messages
+  for (int i = 0; i < 40; ++i) {
+    SleepFor(kRest + 2 * kHoldLimitUs);
+    path_.Earn(10000);
+    const uint64_t before = path_.instance().holds;
+    const Micros start = MonotonicNow();
+    const uint64_t calls = Serve(60);
+    const uint64_t own = path_.instance().holds - before;
+    ASSERT_LE(calls + own, 1 + (MonotonicNow() - start) / kRest);
+    held[0] += calls;
+    held[1] += own;
+  }
+  EXPECT_GT(std::min(held[0], held[1]), 0U);
+}
+
+TEST_F(HeldCalls, NothingIsHeldForAnExemptCallerOrServer) {
+  SetKeen(*calls_.mutable_on_replies());
+  const auto held_with = [&](const std::function<void()>& change) {
+    change();
+    Load();
+    path_.Earn(100000);
+    Serve(0);
+    const int held = MakeCalls(300);
+    plan_.mutable_instances(0)->set_budget_ppm(kBudgetMaxPpm);
+    plan_.clear_spared_clients();
+    calls_.set_budget_ppm(kBudgetMaxPpm);
+    return held;
+  };
+  const auto spare = [&](const char* address) {
+    plan_.set_spared_clients(PackAddresses({Address::Parse(address).value()}));
+  };
+  EXPECT_EQ(held_with([&] { calls_.set_budget_ppm(0); }), 0);
+  EXPECT_EQ(held_with([&] { plan_.mutable_instances(0)->set_budget_ppm(0); }), 0);
+  EXPECT_EQ(held_with([&] { spare("127.0.0.1"); }), 0);
+  EXPECT_EQ(held_with([&] { spare(TestNetwork::kServerV4); }), 0);
+  EXPECT_GT(held_with([] {}), 0);
+}
+
+TEST_F(HeldCalls, ASwapHoldsTheRequestOrElseItsAnswer) {
+  SetKeen(*calls_.mutable_swap());
+  Load();
+  std::array<int, 2> sides{};
+  for (int calls = 1; calls <= 3000; ++calls) {
+    const Call call = MakeCall();
+    ASSERT_EQ(call.request.swap, 1) << "with or without a budget";
+    ASSERT_EQ(call.reply.marked, call.request.on_answer);
+    if (call.request.marked == 0) continue;
+    ++sides.at(call.request.on_answer);
+    ASSERT_LE(50 * (sides[0] + sides[1]), calls);
+    ASSERT_GE(call.request.on_answer ? call.back : call.there, call.request.hold_us - 100);
+    ASSERT_EQ(call.reply.hold_us, call.request.on_answer ? call.request.hold_us : 0);
+    SleepFor(kHoldLimitUs);  // for the lane to rest
+  }
+  EXPECT_GT(std::min(sides[0], sides[1]), 8);
+}
+
+TEST_F(HeldCalls, ALateAnswerIsOwedNothing) {
+  SetKeen(*calls_.mutable_swap());
+  for (bool owed = false; !owed;) {
+    calls_.mutable_swap()->set_odds(0);
+    Load();
+    ASSERT_EQ(MakeCalls(100), 0);
+    calls_.mutable_swap()->set_odds(kTrialMaxOdds);
+    Load();
+    const Call call = MakeCall(kLongestOwedUs);
+    ASSERT_EQ(call.request.odds, kTrialMaxOdds);
+    ASSERT_EQ(call.reply.marked, 0);
+    owed = call.request.on_answer != 0;
+  }
+}
+
+}  // namespace
+}  // namespace ripplemap
