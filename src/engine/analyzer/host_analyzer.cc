@@ -4,11 +4,11 @@
 
 #include "engine/analyzer/agents_work.h"
 #include "engine/analyzer/call_teller.h"
+#include "engine/analyzer/chain_tests.h"
 #include "engine/analyzer/clock_tick.h"
 #include "engine/analyzer/own_calls.h"
 #include "engine/analyzer/shown_answers.h"
 #include "engine/analyzer/sightings.h"
-#include "engine/analyzer/step_tests.h"
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/core/service_tests.h"
 #include "engine/core/split_work.h"
@@ -33,7 +33,7 @@ struct HostAnalyzer::State {
   Sightings sightings;
   CallTeller calls;
   ShownAnswers answers;
-  StepTests steps;
+  ChainTests chains;
   RecordingPlanner recording;
   FollowPlanner follows;
   // Of the owners that a service has to itself, and of those that it is the first to share.
@@ -60,8 +60,8 @@ struct HostAnalyzer::State {
     std::erase_if(services,
                   [&](const auto& entry) { return std::ranges::find(here, entry.first) == here.end(); });
     answers.Mark(span);
+    if (tick.us() <= kHoldError) chains.Analyze(catalog, briefing, span, report);
     const StreamMaker maker(span, tick.us());
-    steps.Analyze(catalog, briefing, span, maker, tick.us(), report);
     for (const ServiceId service : here) services.try_emplace(service, service);
     size_t messages = 0;
     for (const Channel& channel : span.channels) messages += MessagesIn(channel);
@@ -102,7 +102,7 @@ struct HostAnalyzer::State {
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
     answers.AddWishes(wishes);
-    steps.AddWishes(wishes);
+    chains.AddWishes(briefing, wishes);
     for (const auto& [service, tests] : services) {
       tests.alone.AddWishes(wishes);
       tests.shared.AddWishes(wishes);
@@ -135,7 +135,6 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     *report.mutable_summary() = state.traffic.Take();
     report.mutable_summary()->set_tick_us(state.tick.us());
     report.mutable_summary()->set_ignores_interfaces(agents.ignores_interfaces());
-    state.steps.Remark(*report.mutable_summary());
     state.sightings.NoteTold(report.summary(), span.span);
   } else if (pb::HostSummary news = state.sightings.FindNew(span); news.ByteSizeLong() > 0) {
     *report.mutable_sightings() = std::move(news);

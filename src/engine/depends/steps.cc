@@ -11,14 +11,24 @@
 namespace ripplemap {
 namespace {
 
-constexpr double kPromisingAt = 6;
 constexpr double kLostAt = -6;
 constexpr size_t kMostChains = 64;  // from one origin
-constexpr size_t kMostUncountedSpans = 10 * kMinute / kSpanLength;
+constexpr uint64_t kPromptToOpen = 3;
+// An older test gets marks only while it is on course to end within a day. A lost one begins again at this age.
+constexpr Micros kYouthOfTest = 2 * kHour;
+constexpr Micros kHalfLifeOfCounts = kHour;
+
+// Real runtimes' links join up to one call in 20 to the wrong request.
+constexpr float kLeastShareTraced = 0.08;  // of the calls at the top step
+constexpr float kFewestTraced = 10;
+constexpr float kFewestIgnored = 50;
+constexpr float kLeastShareIgnored = 0.8;
+constexpr float kMostShareLinked = 0.01;
 
 }  // namespace
 
 void Steps::Step::Add(const pb::Tally& more) {
+  if (more.cells().empty()) return;
   tally.Add(more);
   statistic = RippleStatistic(tally);
   if (!MarksAgree(tally)) statistic = std::min(statistic, 1.0);
@@ -35,58 +45,71 @@ const Steps::Step& Steps::Chain::Weakest() const {
   return *std::ranges::min_element(steps, {}, &Step::statistic);
 }
 
+bool Steps::Chain::HasBets() const {
+  return std::ranges::any_of(steps, [](const Step& step) { return !step.tally.empty(); });
+}
+
 void Steps::Add(const pb::Evidence& evidence, SpanId span) {
-  const auto [entry, is_first] = origins_.try_emplace(ToOf(evidence.claim()));
-  Origin& origin = entry->second;
-  // The first bets stand for calls from before the requests were counted.
-  origin.uncounted[span] += is_first ? 0 : evidence.requests();
-  if (origin.uncounted.size() > kMostUncountedSpans) origin.uncounted.erase(origin.uncounted.begin());
+  Origin& origin = origins_[ToOf(evidence.claim())];
+  const pb::Evidence::Links& links = evidence.links();
+  origin.calls += static_cast<float>(links.calls());
+  origin.ignored += static_cast<float>(links.ignored());
+  if (origin.settled) return;
   Through through;
   for (const pb::Evidence::Step& step : evidence.steps()) through.push_back(step.service());
-  if (through.empty()) {
-    origin.shares += evidence.calls_per_request();
-    ++origin.reports;
-  } else if (origin.chains.size() >= kMostChains && !origin.chains.contains(through)) {
-    return;
-  }
+  if (origin.chains.size() >= kMostChains && !through.empty() && !origin.chains.contains(through)) return;
   Chain& chain = origin.chains[through];
-  opened_ += chain.steps.empty() ? 1 : 0;
+  if (chain.prompt < kPromptToOpen && !chain.HasBets()) chain.began = SpanStart(span);
+  const bool had_bets = chain.HasBets();
   chain.steps.resize(through.size() + 1);
   chain.steps[0].Add(evidence.tally());
   for (int i = 0; i < evidence.steps_size(); ++i) chain.steps[i + 1].Add(evidence.steps(i).tally());
-  pb::ChainTraces& traces = chain.traces;
-  traces.set_prompt(traces.prompt() + evidence.traces().prompt());
-  traces.set_clear(traces.clear() + evidence.traces().clear());
-  traces.set_clear_and_prompt(traces.clear_and_prompt() + evidence.traces().clear_and_prompt());
-}
-
-void Steps::CountRequests(SpanId span, double requests) {
-  for (auto& [id, origin] : origins_) {
-    const auto found = origin.uncounted.find(span);
-    if (found != origin.uncounted.end()) origin.calls += found->second;
-    if (found != origin.uncounted.end() || origin.requests > 0) origin.requests += requests;
-    origin.uncounted.erase(origin.uncounted.begin(), origin.uncounted.upper_bound(span));
-  }
+  chain.linked += static_cast<float>(links.linked());
+  chain.prompt += links.prompt();
+  opened_ += chain.HasBets() && !had_bets ? 1 : 0;
 }
 
 uint32_t Steps::Review(Micros now, Micros life) {
+  const float kept = std::abs(now - faded_) >= kHalfLifeOfCounts ? 0.5 : 1;
+  if (kept < 1) faded_ = now;
   for (auto& [id, origin] : origins_) {
-    std::erase_if(origin.chains, [&](const auto& entry) {
-      return entry.second.Weakest().statistic < kLostAt ||
-             std::abs(now - entry.second.promising_since.value_or(now)) > life;
-    });
+    origin.calls *= kept;
+    origin.ignored *= kept;
     for (auto& [through, chain] : origin.chains) {
-      if (!chain.promising_since && chain.steps[0].statistic >= kPromisingAt) chain.promising_since = now;
+      chain.linked *= kept;
+      if (std::abs(now - chain.began) > (chain.Weakest().statistic < kLostAt ? kYouthOfTest : life))
+        chain = {.steps = std::vector<Step>(chain.steps.size()), .began = now, .linked = chain.linked};
     }
+    std::erase_if(origin.chains, [&](const auto& entry) {
+      const Chain& chain = entry.second;
+      return kept < 1 && chain.linked < 1 && chain.prompt == 0 && !chain.HasBets();
+    });
   }
-  std::erase_if(origins_, [](const auto& entry) { return entry.second.chains.empty(); });
+  std::erase_if(origins_, [](const auto& entry) {
+    return entry.second.chains.empty() && !entry.second.settled && entry.second.calls < 1;
+  });
   return std::exchange(opened_, 0);
 }
+
+void Steps::Settle(ServiceId origin) {
+  origins_[origin].chains.clear();
+  origins_[origin].settled = true;
+}
+
+void Steps::Restart(ServiceId origin) { origins_.erase(origin); }
 
 const Steps::Origin& Steps::Find(ServiceId origin) const {
   static const Origin none;
   const auto found = origins_.find(origin);
   return found == origins_.end() ? none : found->second;
+}
+
+std::vector<ServiceId> Steps::Origins() const {
+  std::vector<ServiceId> ids;
+  for (const auto& [id, origin] : origins_) {
+    if (!origin.chains.empty()) ids.push_back(id);
+  }
+  return ids;
 }
 
 bool Steps::IsAhead(ServiceId origin) const {
@@ -96,11 +119,9 @@ bool Steps::IsAhead(ServiceId origin) const {
 
 std::optional<Steps::Proof> Steps::Prove(ServiceId origin, double threshold) const {
   for (const auto& [through, chain] : Find(origin).chains) {
-    if (chain.Weakest().statistic < threshold || !(through.empty() || RequestsAreKnown(chain.traces)))
-      continue;
+    if (chain.Weakest().statistic < threshold) continue;
     Proof proof{.through = through};
     proof.record.set_threshold(threshold);
-    if (!through.empty()) *proof.record.mutable_traces() = chain.traces;
     for (const Step& step : chain.steps) (*proof.record.add_parts() = step.Stored()).set_threshold(threshold);
     return proof;
   }
@@ -108,22 +129,49 @@ std::optional<Steps::Proof> Steps::Prove(ServiceId origin, double threshold) con
 }
 
 std::optional<pb::TestRecord::Part> Steps::Nearest(ServiceId origin) const {
-  const auto& chains = Find(origin).chains;
-  const auto best = std::ranges::max_element(
-      chains, {}, [](const auto& entry) { return entry.second.Weakest().statistic; });
-  return best == chains.end() ? std::nullopt : std::optional(best->second.Weakest().Stored());
+  const Step* best = nullptr;
+  for (const auto& [through, chain] : Find(origin).chains) {
+    if (chain.HasBets() && (best == nullptr || chain.Weakest().statistic > best->statistic))
+      best = &chain.Weakest();
+  }
+  return best == nullptr ? std::nullopt : std::optional(best->Stored());
 }
 
-std::optional<double> Steps::CriticalShare(ServiceId callee) const {
-  const Origin& origin = Find(callee);
-  return origin.reports == 0 ? std::nullopt : std::optional<double>(origin.shares / origin.reports);
+void Steps::AddNeeds(ServiceId top, double threshold, Micros now, Needs& needs) const {
+  for (const auto& [id, origin] : origins_) {
+    for (const auto& [through, chain] : origin.chains) {
+      const Micros age = now - chain.began;
+      const double on_course = age < kYouthOfTest ? kLostAt : threshold * static_cast<double>(age) / kDay;
+      if (chain.prompt < kPromptToOpen || chain.Weakest().statistic < on_course) continue;
+      for (size_t i = 0; i < chain.steps.size(); ++i) {
+        std::set<ServiceId>& callees = needs[i < through.size() ? through[i] : top];
+        if (chain.steps[i].statistic < threshold) callees.insert(i == 0 ? id : through[i - 1]);
+      }
+    }
+  }
 }
 
-std::optional<double> Steps::Gain(ServiceId origin) const {
-  const Origin& found = Find(origin);
-  const auto is_promising = [](const auto& entry) { return entry.second.steps[0].statistic >= kPromisingAt; };
-  if (found.requests <= 0 || std::ranges::none_of(found.chains, is_promising)) return std::nullopt;
-  return found.calls / found.requests;
+std::optional<Steps::Trace> Steps::TraceOf(ServiceId id, const Origin& origin) const {
+  float linked = 0;
+  for (const auto& [through, chain] : origin.chains) {
+    linked += chain.linked;
+    const float calls = Find(through.empty() ? id : through.back()).calls;
+    if (chain.linked >= std::max(kFewestTraced, kLeastShareTraced * calls) && chain.Weakest().statistic >= kLostAt)
+      return Trace{.origin = id, .through = through};
+  }
+  if (origin.ignored < std::max(kFewestIgnored, kLeastShareIgnored * origin.calls) ||
+      linked > kMostShareLinked * origin.calls)
+    return std::nullopt;
+  return Trace{.origin = id, .ignored = true};
+}
+
+std::vector<Steps::Trace> Steps::Traces() const {
+  std::vector<Trace> traces;
+  for (const auto& [id, origin] : origins_) {
+    if (origin.settled) continue;
+    if (std::optional<Trace> trace = TraceOf(id, origin)) traces.push_back(*std::move(trace));
+  }
+  return traces;
 }
 
 }  // namespace ripplemap

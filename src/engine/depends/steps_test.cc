@@ -2,9 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <limits>
-
-#include "engine/depends/held_answer.h"
 #include "engine/span/claim_key.h"
 
 namespace ripplemap {
@@ -34,7 +31,6 @@ pb::Evidence BetsOn(const pb::Tally& first, const std::vector<pb::Tally>& above 
     step.set_service(via);
     *step.mutable_tally() = tally;
   }
-  evidence.mutable_traces()->set_clear_and_prompt(100);
   return evidence;
 }
 
@@ -60,10 +56,6 @@ TEST(Steps, AChainNeedsTheFullThresholdAtEachStep) {
   EXPECT_FALSE(Prove({BetsOn(won, {won, {}})}));
   EXPECT_FALSE(Prove({BetsOn(won, {weak, won})}));
   EXPECT_FALSE(Prove({BetsOn(weak, {won, won})}));
-
-  pb::Evidence mistakable = BetsOn(won, {won});
-  mistakable.clear_traces();
-  EXPECT_FALSE(Prove({mistakable}));
 }
 
 TEST(Steps, AnUpperStepFailsIfItsMarksGoOnOrLagByChance) {
@@ -97,35 +89,51 @@ TEST(Steps, EachChainAndEachFreshStartCountsAsATest) {
   steps.Add(BetsOn({}, {TallyOf(1, 0, 15)}), 0);
   EXPECT_EQ(steps.Review(0, kDay), 2);
   steps.Add(BetsOn(TallyOf(0, 100, 1500)), 1);
-  EXPECT_EQ(steps.Review(1, kDay), 0);
+  EXPECT_EQ(steps.Review(3 * kHour, kDay), 0);
   steps.Add(BetsOn(TallyOf(6, 0, 90)), 2);
-  EXPECT_EQ(steps.Review(2, kDay), 1);
+  EXPECT_EQ(steps.Review(3 * kHour, kDay), 1);
   EXPECT_TRUE(steps.Prove(kBelow, 14));
 }
 
-// A silent host holds up the count of the requests, but not the evidence.
-TEST(Steps, AGainCountsCallsAndRequestsOfTheSameSpans) {
-  Steps steps;
-  pb::Evidence evidence = BetsOn(TallyOf(6, 0, 90));
-  evidence.set_requests(50);
-  for (SpanId span = 0; span < 40; ++span) steps.Add(evidence, span);
-  for (const SpanId span : {1, 2, 30}) {
-    steps.CountRequests(span, 100);
-    EXPECT_EQ(steps.Gain(kBelow), 0.5);
-  }
+pb::Evidence Links(ServiceId origin, uint32_t linked, uint32_t calls, ServiceId via = kNoService) {
+  pb::Evidence evidence;
+  evidence.set_claim(ClaimOf(0, ClaimKind::kDepends, origin));
+  if (via != kNoService) evidence.add_steps()->set_service(via);
+  evidence.mutable_links()->set_linked(linked);
+  evidence.mutable_links()->set_prompt(linked);
+  evidence.mutable_links()->set_calls(calls);
+  return evidence;
 }
 
-TEST(HeldAnswers, MalformedOnesAreLeftOut) {
-  const HeldAnswer good{.name = 7, .prompt_share = 0.9, .kept_share = 0.9, .odds = kOdds, .hold_us = 2500};
-  HeldAnswer certain = good;
-  certain.prompt_share = 1;
-  HeldAnswer endless = good;
-  endless.calls = std::numeric_limits<float>::infinity();
-  std::string bytes;
-  for (const HeldAnswer& answer : {certain, good, endless, good}) Append(answer, bytes);
-  bytes.pop_back();
-  ASSERT_EQ(UnpackAnswers(bytes).size(), 1);
-  EXPECT_EQ(UnpackAnswers(bytes)[0].name, 7);
+Steps::Needs NeedsOf(const Steps& steps, Micros now) {
+  Steps::Needs needs;
+  steps.AddNeeds(0, 14, now, needs);
+  return needs;
+}
+
+TEST(Steps, LinksOpenATestWhoseUnfinishedStepsGetMarks) {
+  Steps steps;
+  steps.Add(Links(kBelow, 5, 0, kCallee), 0);
+  EXPECT_EQ(NeedsOf(steps, 0), (Steps::Needs{{0, {kCallee}}, {kCallee, {kBelow}}}));
+  EXPECT_EQ(steps.Review(0, kDay), 0);
+  steps.Add(BetsOn(TallyOf(6, 0, 90), {{}}), 0);
+  EXPECT_EQ(NeedsOf(steps, kHour), (Steps::Needs{{0, {kCallee}}, {kCallee, {}}}));
+  EXPECT_TRUE(NeedsOf(steps, 3 * kHour).empty());
+  steps.Settle(kBelow);
+  steps.Add(Links(kBelow, 5, 0, kCallee), 0);
+  EXPECT_TRUE(NeedsOf(steps, 0).empty());
+}
+
+TEST(Steps, AChainIsTracedWhileItHasMoreThanStrayCalls) {
+  Steps steps;
+  steps.Settle(kCallee);
+  steps.Add(Links(kCallee, 1000, 1000), 0);
+  steps.Add(Links(kBelow, 40, 0, kCallee), 0);
+  EXPECT_TRUE(steps.Traces().empty());
+  steps.Add(Links(kBelow, 200, 0, kCallee), 0);
+  EXPECT_EQ(steps.Traces(), (std::vector<Steps::Trace>{{.origin = kBelow, .through = {kCallee}}}));
+  for (int hour = 1; hour <= 6; ++hour) steps.Review(hour * kHour, kDay);
+  EXPECT_TRUE(steps.Traces().empty());
 }
 
 }  // namespace

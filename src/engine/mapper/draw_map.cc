@@ -332,6 +332,7 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
   } else if (section == SectionOfService(id)) {
     ListClaims(sources, sources.claims, id, map);
     ListClaims(sources, sources.dependencies.claims(), id, map);
+    sources.dependencies.ListTraces(sources.catalog, id, map);
     ListUnexplained(sources, section, map);
     ListService(sources, id, map);
   } else {

@@ -343,6 +343,8 @@ RoundResult Mapper::Decide(Micros now) {
                              .identities = state.identities,
                              .now = now},
                             result.tests);
+  for (auto& [key, proof] : state.dependencies.TakeProofsOfWaits())
+    state.ledger.AddProofOfWait(key, std::move(proof), now);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.rates_due =

@@ -12,6 +12,7 @@ namespace ripplemap {
 namespace {
 
 constexpr uint32_t kFirstFormatWithSteps = 4;
+constexpr uint32_t kFirstFormatWithLinks = 5;  // earlier chains were guessed from timing
 
 void CheckSteps(const pb::TestRecord& record) {
   if (record.parts_size() != record.through_size() + 1) {
@@ -26,7 +27,7 @@ void CheckSteps(const pb::TestRecord& record) {
     if (!MarksAgree(Tally(part.tally())))
       throw Error("experiment {}: too few marks bear out \"{}\"", record.experiment(), part.name());
   }
-  if (record.through_size() > 0 && !RequestsAreKnown(record.traces()))
+  if (record.format() < kFirstFormatWithLinks && record.through_size() > 0 && !RequestsAreKnown(record.traces()))
     throw Error("experiment {}: too few requests were traced through the whole chain", record.experiment());
 }
 
@@ -39,9 +40,10 @@ double RecomputeStatistic(const pb::TestRecord& record) {
   }
   if (record.parts().empty() && !record.grounds().empty()) return 0;
   if (record.parts().empty()) throw Error("experiment {} has no evidence", record.experiment());
-  if (record.format() >= kFirstFormatWithSteps && record.kind() == "depends" &&
-      record.outcome() == "confirmed")
-    CheckSteps(record);
+  const bool has_steps =
+      (record.kind() == "depends" && record.format() >= kFirstFormatWithSteps) ||
+      (record.kind() == "waits" && record.format() >= kFirstFormatWithLinks && record.parts(0).weight() == 0);
+  if (has_steps && record.outcome() == "confirmed") CheckSteps(record);
   constexpr double kRounding = 1e-6;
   std::vector<WeightedStatistic> weighted;
   std::map<uint32_t, double> weights;

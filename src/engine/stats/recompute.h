@@ -8,7 +8,7 @@
 
 namespace ripplemap {
 
-inline constexpr uint32_t kTestRecordFormat = 4;
+inline constexpr uint32_t kTestRecordFormat = 5;
 
 // The values of TestRecord::grounds.
 inline constexpr std::string_view kUnconfirmed = "unconfirmed";

@@ -22,10 +22,11 @@ double ScoreOf(int level) {
   return std::copysign(kTopScore * std::exp2((std::abs(level) - kTopLevel) / 2.0), level);
 }
 
-void Tally::Add(const Coin& coin, int level, uint64_t count) {
-  AddCell(uint32_t{coin.odds} << 8 | static_cast<uint32_t>(level + kTopLevel) << 1 | (coin.marked ? 1 : 0),
-          count);
+uint32_t CellOf(const Coin& coin, int level) {
+  return uint32_t{coin.odds} << 8 | static_cast<uint32_t>(level + kTopLevel) << 1 | (coin.marked ? 1 : 0);
 }
+
+void Tally::Add(const Coin& coin, int level, uint64_t count) { AddCell(CellOf(coin, level), count); }
 
 void Tally::Add(const Tally& other) {
   for (const Entry& entry : other.entries_) AddCell(entry.cell, entry.count);

@@ -15,6 +15,8 @@ inline constexpr int kTopLevel = 20;
 inline constexpr double kTopScore = 8;
 int LevelOf(double score);
 double ScoreOf(int level);
+// As in Tally::Entry.
+uint32_t CellOf(const Coin& coin, int level);
 
 // Trials counted by odds, coin and score level. Every statistic is a function of one tally, and tallies
 // add, so evidence from any hosts and spans can be pooled in any order.

@@ -43,6 +43,35 @@ TEST(Depends, NeedsNoCallAndIsNone) {
   EXPECT_EQ(view.caller_count(), 0);
 }
 
+pb::Trace& AddTrace(pb::Map& map, const char* from, const char* to) {
+  pb::Trace& trace = *map.add_traces();
+  trace.set_from(from);
+  trace.set_to(to);
+  return trace;
+}
+
+TEST(Depends, ATraceGivesAnInferredRowForItsOwnPairAlone) {
+  pb::Map map;
+  AddEdge(map, "web", "orders");
+  AddEdge(map, "orders", "store");
+  AddTrace(map, "web", "store");
+  const pb::BlastRadius radius = FindBlastRadius(GraphOf(map), "store");
+  EXPECT_THAT(radius.affected(0).path(), ElementsAre("web", "orders", "store"));
+  EXPECT_EQ(radius.affected(0).words().basis(), "inferred (traced)");
+  EXPECT_EQ(radius.affected(1).basis(), "possible");
+  EXPECT_THAT(ExplainPair(GraphOf(map), "web", "store", {}).verdict(), HasSubstr("A wait is traced"));
+}
+
+TEST(Depends, NoDelayPassesACallWhoseRepliesAreIgnored) {
+  pb::Map map;
+  AddEdge(map, "web", "orders");
+  AddEdge(map, "orders", "store");
+  AddTrace(map, "orders", "store").set_ignored(true);
+  EXPECT_EQ(FindBlastRadius(GraphOf(map), "store").no_delay_count(), 2);
+  AddEdge(map, "orders", "store", "depends");
+  EXPECT_EQ(FindBlastRadius(GraphOf(map), "store").no_delay_count(), 0);
+}
+
 TEST(Depends, IsExplainedAndExportedWithItsInterval) {
   const Graph graph = GraphOf(ChainWithGain(1));
   EXPECT_EQ(ExplainPair(graph, "web", "store", {}).verdict(),

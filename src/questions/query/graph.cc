@@ -132,6 +132,7 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
     if (const ServiceId id = Find(name); id != kNoService) nodes_[id].requests_range = IntervalIn(range);
   }
   IndexCeilings();
+  IndexTraces();
   IndexSteps();
   MarkImpliedWaits();
   SortNames(HasCatalogOf(earlier, *map_) ? earlier : nullptr);
@@ -257,6 +258,14 @@ void Graph::IndexCeilings() {
   }
 }
 
+void Graph::IndexTraces() {
+  for (const pb::Trace& trace : map_->traces()) {
+    const ServiceId from = Find(trace.from());
+    const ServiceId to = Find(trace.to());
+    if (from != kNoService && to != kNoService && from != to) nodes_[to].traces_into.emplace_back(from, &trace);
+  }
+}
+
 void Graph::AddSteps(ServiceId to, std::vector<size_t>& places) {
   Node& node = nodes_[to];
   AddCalls(to, places);
@@ -267,6 +276,11 @@ void Graph::AddSteps(ServiceId to, std::vector<size_t>& places) {
     if (places[ceiling.other] == kAbsent) continue;
     Call& step = node.steps_into[places[ceiling.other]];
     step.no_delay = !step.waits() && RulesOutWait(ceiling.bound, step.rates.share.low);
+  }
+  for (const auto& [from, trace] : node.traces_into) {
+    if (places[from] == kAbsent) continue;
+    Call& step = node.steps_into[places[from]];
+    step.no_delay = trace->ignored() && !step.waits();
   }
   for (const Call& step : node.steps_into) places[step.other] = kAbsent;
 }
@@ -349,6 +363,14 @@ void Graph::AddLeaps(Node& node, std::vector<size_t>& places) {
     Call& step = node.steps_into[places[arc.other]];
     step.depends = arc.edge;
     step.stale = arc.edge->stale() && (step.stale || step.standing != Standing::kWaits);
+  }
+  for (const auto& [from, trace] : node.traces_into) {
+    if (trace->ignored()) continue;
+    if (places[from] == kAbsent) {
+      places[from] = node.steps_into.size();
+      node.steps_into.push_back({.other = from, .standing = Standing::kSeen, .edge = nullptr, .leap = true});
+    }
+    node.steps_into[places[from]].traced = true;
   }
   for (const ServiceId caller : node.declared_callers) {
     if (places[caller] != kAbsent) continue;

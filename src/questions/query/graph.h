@@ -52,9 +52,10 @@ struct Call {
   Interval calls_per_s;  // these two are as in CallRate
   Interval calls_range;
   const pb::Edge* depends = nullptr;
-  bool leap = false;      // no call is known to join the two, but an edge or the operator does
-  bool no_delay = false;  // a test has ruled out that the caller waits
+  bool leap = false;      // no call is known to join the two, but an edge, a trace or the operator does
+  bool no_delay = false;  // links or a test have ruled out that the caller waits
   bool implied = false;   // a longer `depends` edge can only have come through it
+  bool traced = false;    // the kernels' links lead from the callee's replies to the caller's answers
   // Its replies delay the caller's messages to its clients, which are not shown to be answers.
   bool delays_unshown = false;
   bool stale = false;
@@ -62,7 +63,7 @@ struct Call {
   StepRates rates;
 
   bool measured() const { return standing == Standing::kWaits || depends != nullptr; }
-  bool waits() const { return measured() || implied || delays_unshown; }
+  bool waits() const { return measured() || implied || traced || delays_unshown; }
 };
 
 // One end's view of a bound on a pair's gain.
@@ -180,6 +181,7 @@ class Graph {
     std::vector<Call> steps_from;
     size_t caller_count = 0;
     size_t callee_count = 0;
+    std::vector<std::pair<ServiceId, const pb::Trace*>> traces_into;  // with where each is from
     std::vector<Ceiling> ceilings_into;
     std::vector<Ceiling> ceilings_from;
     std::vector<const Channel*> unexplained;
@@ -201,6 +203,7 @@ class Graph {
   void IndexUnexplained();
   void IndexUnlisted();
   void IndexCeilings();
+  void IndexTraces();
   void IndexSteps();
   void MarkImpliedWaits();
   void SortNames(const Graph* earlier);

@@ -141,6 +141,7 @@ void Spread::Describe(ServiceId id, pb::BlastRadius::Hit& hit) const {
   hit.set_stale(route.stale);
   hit.set_entry_point(graph_.IsEntryPoint(id));
   DescribePath(id, route, hit);
+  if (basis == Basis::kInferred && tie.direct != nullptr && tie.direct->traced) hit.set_traced(true);
   if (basis == Basis::kInferred && route.step->delays_unshown) {
     hit.set_reason(fmt::format("{}'s messages to its clients wait for {}, but are not shown to be answers",
                                graph_.name(towards_callers() ? id : route.previous),

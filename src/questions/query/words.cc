@@ -9,8 +9,9 @@ using Hit = pb::BlastRadius::Hit;
 
 std::string BasisText(const Hit& hit) {
   if (hit.no_delay_passed()) return "no delay passed";
-  const std::string basis =
-      hit.basis() == "possible" ? fmt::format("possible ({})", hit.dependence()) : hit.basis();
+  const std::string basis = hit.basis() == "possible" ? fmt::format("possible ({})", hit.dependence())
+                            : hit.traced()            ? "inferred (traced)"
+                                                      : hit.basis();
   return hit.stale() ? basis + ", stale" : basis;
 }
 

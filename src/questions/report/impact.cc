@@ -124,14 +124,13 @@ void AddLegend(const auto& answer, Table& table) {
   };
   table.notes.emplace_back();
   explain(answer.measured_count() + answer.inferred_count() > 0,
-          "measured: an experiment showed the wait. inferred: it follows from other measured waits, which is "
-          "no claim.");
+          "measured: an experiment showed the wait. inferred: it follows from other measured waits, or the "
+          "kernels traced it. That is no claim.");
   explain(answer.possible_count() > answer.no_delay_count(),
           "possible: calls lead there, and no test has settled it. Its estimates assume that every call is "
           "waited for.");
   explain(answer.no_delay_count() > 0,
-          "no delay passed: small delays had no effect. A wait behind a slower parallel call, or a queue, "
-          "can still hurt.");
+          "no delay passed: the answers leave before those calls end. A full queue or pool can still hurt.");
   explain(true,
           "SHARE is of the caller's requests. GAIN is the ms that they lose for each ms of "
           "delay. ~ is an estimate, the other figures are bounds, and ? is unknown.");

@@ -92,7 +92,7 @@ TEST_F(Verifying, AGainsIntervalIsComputedAgain) {
   EXPECT_EQ(Failure(), "an end of its gain errs with a chance of 0.5");
 }
 
-TEST_F(Verifying, AChainNeedsEachStepAtTheFullThresholdAndItsTraces) {
+TEST_F(Verifying, AChainNeedsEachStepAtTheFullThreshold) {
   edge_.set_kind("depends");
   test_.set_kind("depends");
   test_.set_format(kTestRecordFormat);
@@ -102,6 +102,8 @@ TEST_F(Verifying, AChainNeedsEachStepAtTheFullThresholdAndItsTraces) {
   EXPECT_THAT(Failure(), HasSubstr("has 2 steps, and the evidence of 1"));
   pb::TestRecord::Part& step = *test_.add_parts();
   step = test_.parts(0);
+  EXPECT_EQ(Failure(), "");
+  test_.set_format(4);
   EXPECT_THAT(Failure(), HasSubstr("too few requests were traced"));
   test_.mutable_traces()->set_clear_and_prompt(10);
   EXPECT_EQ(Failure(), "");

@@ -84,6 +84,12 @@ void Ledger::Add(const pb::Evidence& evidence, HostId host, Micros at, const Cla
   }
 }
 
+void Ledger::AddProofOfWait(ClaimKey key, pb::TestRecord record, Micros at) {
+  Question& question = questions_.try_emplace(key, Question{.opened = at}).first->second;
+  question.last_heard = at;
+  question.proof = std::move(record);
+}
+
 void Ledger::Update(Question& question, Micros now) {
   if (!std::exchange(question.changed, false)) return;
   std::vector<WeightedStatistic> parts;
@@ -114,7 +120,8 @@ void Ledger::Conclude(const Catalog& catalog, Micros now, Claims& claims,
   std::vector<std::pair<ClaimKey, double>> candidates;
   for (auto& [key, question] : questions_) {
     Update(question, now);
-    if (question.statistic >= lowest_threshold) candidates.emplace_back(key, question.statistic);
+    const double statistic = question.proof ? INFINITY : question.statistic;
+    if (statistic >= lowest_threshold) candidates.emplace_back(key, statistic);
   }
   // Each claim that is published lowers the threshold for the next, so the strongest go first.
   std::ranges::stable_sort(candidates, {},
@@ -132,8 +139,8 @@ void Ledger::Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& c
   const auto node = questions_.extract(key);
   if (node.empty()) return;
   const Question& question = node.mapped();
-  pb::TestRecord& record = records.emplace_back(RecordOf(key, question, catalog));
-  record.set_threshold(Threshold(KindOf(key), claims));
+  pb::TestRecord& record = records.emplace_back(question.proof ? *question.proof : RecordOf(key, question, catalog));
+  if (!question.proof) record.set_threshold(Threshold(KindOf(key), claims));
   ripplemap::Conclude(record, key, "confirmed", catalog, now);
   Claim& claim = claims.Confirm(key, record);
   claim.mutable_hosts()->Assign(question.hosts.begin(), question.hosts.end());

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "engine/mapper/claims/claims.h"
@@ -20,6 +21,9 @@ class Ledger {
 
   // `host` may be kNoHost. No trial may be added twice to the same claim, input, output and reading.
   void Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims);
+  // The proof that a service depends directly on another is also the proof of that `waits`, which is published
+  // once the call is. `record` is that proof's.
+  void AddProofOfWait(ClaimKey key, pb::TestRecord record, Micros at);
   void Conclude(const Catalog& catalog, Micros now, Claims& claims, std::vector<pb::TestRecord>& records);
   // Drops the questions that have had no evidence for a day, and those that have only lost for hours. If they
   // are asked again, that counts as a new test.
@@ -66,6 +70,7 @@ class Ledger {
     uint32_t lag_us = 0;
     float calls_per_request = 0;
     float all_calls_per_request = 0;
+    std::optional<pb::TestRecord> proof;  // of a wait, in place of the parts. It is not saved
     double statistic = 0;
     bool changed = true;
   };

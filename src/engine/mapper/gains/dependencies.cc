@@ -97,10 +97,23 @@ void Dependencies::Add(const pb::Evidence& evidence, SpanId span) {
 }
 
 void Dependencies::Brief(ServiceId id, pb::Briefing& briefing) const {
-  const auto service = services_.find(id);
-  if (service == services_.end() || !service->second.settled) return;
-  for (const ServiceId to : *service->second.settled)
-    briefing.add_settled(ClaimOf(id, ClaimKind::kDepends, to));
+  const auto callees = needs_.find(id);
+  if (callees == needs_.end()) return;
+  briefing.add_traced(id);
+  for (const ServiceId callee : callees->second) briefing.add_open_steps(ClaimOf(id, ClaimKind::kDepends, callee));
+}
+
+void Dependencies::ListTraces(const Catalog& catalog, ServiceId from, pb::Map& map) const {
+  const auto service = services_.find(from);
+  if (service == services_.end() || catalog.service(from).retired()) return;
+  for (const Steps::Trace& trace : service->second.traces) {
+    if (catalog.service(trace.origin).retired()) continue;
+    pb::Trace& listed = *map.add_traces();
+    listed.set_from(catalog.service(from).name());
+    listed.set_to(catalog.service(trace.origin).name());
+    listed.set_ignored(trace.ignored);
+    for (const ServiceId id : trace.through) listed.add_through(catalog.service(id).name());
+  }
 }
 
 void Dependencies::ForgetDroppedServices(const Catalog& catalog) {
@@ -140,25 +153,34 @@ void Dependencies::Decide(const Sources& sources, std::vector<pb::TestRecord>& r
   calls_.Advance(sources.catalog, sources.now);
   for (auto& [id, service] : services_) ReviewService(id, service, sources, records);
   ReviewClaims(sources, records);
+  ReviewNeeds(sources.now);
   reviewed_ = sources.now;
+}
+
+double Dependencies::Threshold() const {
+  return ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count);
+}
+
+void Dependencies::ReviewNeeds(Micros now) {
+  Steps::Needs needs;
+  for (const auto& [id, service] : services_) service.dependent.steps().AddNeeds(id, Threshold(), now, needs);
+  std::vector<std::pair<ServiceId, std::set<ServiceId>>> changed;
+  std::ranges::set_symmetric_difference(needs_, needs, std::back_inserter(changed));
+  for (const auto& [id, callees] : changed) newly_briefed_.insert(id);
+  needs_ = std::move(needs);
 }
 
 void Dependencies::ReviewService(ServiceId id, Service& service, const Sources& sources,
                                  std::vector<pb::TestRecord>& records) {
-  const double threshold =
-      ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count);
-  const Dependent::Findings findings = service.dependent.Review(sources.now, {threshold, TimeToRetest(id)});
+  const Dependent::Findings findings = service.dependent.Review(sources.now, {Threshold(), TimeToRetest(id)});
   opened_ += findings.opened;
   std::vector<ServiceId> edges;
-  std::vector<ServiceId> settled;
   for (const auto& [to, study] : service.dependent.studies()) {
     if (study.has_edge) edges.push_back(to);
-    if (study.has_edge && !study.retested && calls_.node(id).callees.contains(to)) settled.push_back(to);
   }
-  if (settled != service.settled) {
-    service.settled = std::move(settled);
-    newly_briefed_.insert(id);
-  }
+  std::vector<Steps::Trace> traces = service.dependent.steps().Traces();
+  std::erase_if(traces, [&](const Steps::Trace& trace) { return std::ranges::count(edges, trace.origin) > 0; });
+  if (std::exchange(service.traces, traces) != traces) newly_traced_.insert(id);
   const bool is_due = !edges.empty() && std::abs(sources.now - service.measured) >= kPauseBetweenGains;
   if (!is_due && findings.proved.empty()) return;
   if (is_due) service.measured = sources.now;
@@ -222,6 +244,8 @@ void Dependencies::Publish(ClaimKey key, const Gain& gain, const Sources& source
   const Claim* published = claims_.Published(key);
   const bool same_proof =
       published != nullptr && InstantOf(published->edge().last_confirmed()) == study.proved;
+  if (!same_proof && proof.through.empty())
+    (proofs_of_waits_[WithKind(key, ClaimKind::kWaits)] = record).clear_gain();
   Claim& claim = same_proof ? claims_.Restate(key, record) : claims_.Confirm(key, record);
   claim.set_proof_took(study.proved - study.opened);
   SetGain(record.gain(), *claim.mutable_edge());
@@ -312,7 +336,7 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
 
 absl::btree_set<ServiceId> Dependencies::TakeChanged() {
   claims_.TakeReopenedOrSettled();
-  absl::btree_set<ServiceId> services;
+  absl::btree_set<ServiceId> services = std::exchange(newly_traced_, {});
   for (const ClaimKey key : claims_.TakeChanged()) {
     unsaved_.insert(key);
     services.insert(FromOf(key));

@@ -46,9 +46,13 @@ class Dependencies {
   // The services for which that has changed since the last call.
   absl::btree_set<ServiceId> TakeNewlyBriefed() { return std::exchange(newly_briefed_, {}); }
 
+  void ListTraces(const Catalog& catalog, ServiceId from, pb::Map& map) const;
+  // The proofs of direct calls since the last call, as in Ledger::AddProofOfWait().
+  std::map<ClaimKey, pb::TestRecord> TakeProofsOfWaits() { return std::exchange(proofs_of_waits_, {}); }
+
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
-  // The services whose edges have changed since the last call.
+  // The services whose edges or traces have changed since the last call.
   absl::btree_set<ServiceId> TakeChanged();
 
   void Store(pb::MapperState::Depends& state) const;
@@ -60,12 +64,14 @@ class Dependencies {
  private:
   struct Service {
     Dependent dependent;
-    std::optional<std::vector<ServiceId>> settled;  // as its hosts were last told
-    Micros measured = 0;                            // its gains
+    std::vector<Steps::Trace> traces;  // as of its last review
+    Micros measured = 0;               // its gains
   };
 
   void ReviewService(ServiceId id, Service& service, const Sources& sources,
                      std::vector<pb::TestRecord>& records);
+  double Threshold() const;
+  void ReviewNeeds(Micros now);
   void FollowGain(ClaimKey key, const Gain& gain, const Sources& sources,
                   std::vector<pb::TestRecord>& records);
   void Publish(ClaimKey key, const Gain& gain, const Sources& sources, std::vector<pb::TestRecord>& records);
@@ -83,7 +89,10 @@ class Dependencies {
   uint64_t opened_ = 0;    // tests, ever
   SpanId last_span_ = -1;  // that any test may have counted
   absl::btree_set<ClaimKey> unsaved_;
+  Steps::Needs needs_;  // of this shard's tests, as the hosts were last told
   absl::btree_set<ServiceId> newly_briefed_;
+  absl::btree_set<ServiceId> newly_traced_;
+  std::map<ClaimKey, pb::TestRecord> proofs_of_waits_;
   bool claims_lack_tests_ = false;
   uint64_t rounds_ = 0;
   uint64_t next_review_ = 0;

@@ -29,7 +29,7 @@ namespace {
 
 // It rises with each change of what is saved, or of what that means. Tests can be made again, so no release
 // reads another's.
-constexpr uint32_t kLayout = 23;
+constexpr uint32_t kLayout = 24;
 
 void CountLosses(const pb::Tally& bets, int64_t& lost) {
   const Tally tally(bets);
@@ -70,6 +70,7 @@ Dependent::Findings Dependent::Review(Micros now, const Rules& rules) {
                .proof = std::move(proof),
                .proved = now,
                .has_edge = true};
+      steps_.Settle(dependency);
       findings.proved.push_back(dependency);
     }
   }

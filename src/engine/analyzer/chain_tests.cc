@@ -1,0 +1,189 @@
+#include "engine/analyzer/chain_tests.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <bit>
+#include <set>
+#include <tuple>
+
+#include "engine/core/equal_range.h"
+#include "engine/core/market.h"
+#include "engine/depends/way.h"
+#include "engine/span/due_span.h"
+#include "engine/span/scatter.h"
+#include "engine/stats/tally.h"
+
+namespace ripplemap {
+namespace {
+
+using Step = LinkedCalls::Step;
+
+constexpr SpanId kSpansKept = (Way::kMostSteps - 1) * kSpansToRelay;
+constexpr SpanId kLifeOfRelays = 6 * kHour / kSpanLength;
+constexpr SpanId kYouthOfLink = 20 * kMinute / kSpanLength;
+constexpr size_t kMostWays = 128;  // of one chain, to one host, in a span
+constexpr double kShareToHold = 0.0199;  // a bid for the whole budget would ask for higher odds
+constexpr double kMostMarksPerSecond = 2;
+
+}  // namespace
+
+// Takes ways up through the host's steps, and adds up what they show.
+class ChainTests::Climb {
+ public:
+  explicit Climb(HostId host) : host_(host) {}
+
+  // The way has led to that service's message with that name.
+  void Reach(Way way, ServiceId sender, LinkedCalls::Name name, Kept& kept) {
+    const auto steps = EqualRange(kept.steps, name, &Step::reply);
+    if (steps.size() == 1 && steps[0].callee == sender) Pass(std::move(way), steps.data() - kept.steps.data(), kept);
+  }
+
+  void Pass(Way way, size_t place, Kept& kept) {
+    const Step& step = kept.steps[place];
+    // Several ways of one chain can lead to one reply, whose coin must count once.
+    uint64_t hash = 0;
+    for (const ServiceId service : way.chain) hash = Scatter(hash + service + 1);
+    const uint64_t bit = way.slow == 0 ? uint64_t{1} << Scatter(hash + step.reply.second) % 64 : 0;
+    const bool is_first = (bit & ~std::exchange(kept.chains[place], kept.chains[place] | bit)) != 0;
+    way.Add(step.callee, is_first ? step.bet : StepBet(), step.prompt);
+    way.linked &= step.linked;
+    way.answer = step.answer.second;
+    if (step.answers && step.caller != step.callee && step.caller != way.chain.front()) Count(way, step);
+    if (step.client == kNoHost || !way.GoesOn()) return;
+    if (step.client == host_) return Reach(std::move(way), step.caller, step.answer, kept);
+    std::vector<Way>& ways = relayed_[{step.caller, step.client, kept.span}][way.chain];
+    ways.push_back(std::move(way));
+  }
+
+  void CountCalls(const std::map<LinkedCalls::Pair, LinkedCalls::Link>& links) {
+    for (const auto& [pair, link] : links) {
+      if (link.calls == 0 || pair.first == pair.second) continue;
+      pb::Evidence::Links& counts = bets_[{pair.first, {pair.second}}].links;
+      counts.set_calls(link.calls);
+      counts.set_ignored(link.ignored);
+    }
+  }
+
+  void Report(pb::HostReport& report) && {
+    for (const auto& [key, bets] : bets_) {
+      const auto& [caller, chain] = key;
+      pb::Evidence& evidence = *report.add_evidence();
+      evidence.set_claim(ClaimOf(caller, ClaimKind::kDepends, chain.front()));
+      evidence.set_input(KeyOf(chain.back(), false));
+      evidence.set_output(KeyOf(caller, true));
+      evidence.set_reading(pb::DURING_HOLD);
+      *evidence.mutable_links() = bets.links;
+      bets.steps[0].Store(*evidence.mutable_tally());
+      for (size_t i = 1; i < chain.size(); ++i) {
+        pb::Evidence::Step& step = *evidence.add_steps();
+        step.set_service(chain[i]);
+        bets.steps[i].Store(*step.mutable_tally());
+      }
+    }
+    for (auto& [key, chains] : relayed_) {
+      const auto [service, client, span] = key;
+      pb::Relay& relay = *report.add_relays();
+      relay.set_service(service);
+      relay.set_server(client);
+      relay.set_span(report.span());
+      relay.set_answered_in(span);
+      for (auto& [chain, ways] : chains) {
+        // No coin has a part in a name.
+        std::ranges::stable_sort(ways, {}, [](const Way& way) { return Scatter(way.answer); });
+        PackWays(std::span(ways).first(std::min(ways.size(), kMostWays)), *relay.add_ways());
+      }
+    }
+  }
+
+ private:
+  struct Bets {
+    std::array<Tally, Way::kMostSteps> steps;
+    pb::Evidence::Links links;
+  };
+
+  // A mark wins only by a message that is itself shown to be an answer.
+  void Count(const Way& way, const Step& last) {
+    if (!way.linked && std::popcount(way.slow) > 1) return;
+    Bets& bets = bets_[{last.caller, way.chain}];
+    for (size_t i = 0; i < way.bets.size(); ++i) {
+      const StepBet& bet = way.bets[i];
+      const int level = bet.marked && !last.shown ? std::min<int>(bet.level, 0) : bet.level;
+      if (way.Tests(i)) bets.steps[i].Add({.odds = bet.odds, .marked = bet.marked}, level);
+    }
+    bets.links.set_linked(bets.links.linked() + (way.linked && last.shown ? 1 : 0));
+    bets.links.set_prompt(bets.links.prompt() + (way.slow == 0 ? 1 : 0));
+  }
+
+  HostId host_;
+  std::map<std::pair<ServiceId, Way::Chain>, Bets> bets_;  // by the service at the top
+  std::map<std::tuple<ServiceId, HostId, SpanId>, std::map<Way::Chain, std::vector<Way>>> relayed_;
+};
+
+void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
+                         pb::HostReport& report) {
+  span_ = span.span;
+  std::erase_if(kept_, [&](const Kept& kept) { return kept.span >= span_ || kept.span < span_ - kSpansKept; });
+  Climb climb(span.host);
+  Kept now{.span = span_, .steps = calls_.Add(catalog, span)};
+  now.chains.resize(now.steps.size());
+  for (size_t i = 0; i < now.steps.size(); ++i) {
+    if (now.steps[i].caller != now.steps[i].callee) climb.Pass({}, i, now);
+  }
+  climb.CountCalls(calls_.links());
+
+  absl::flat_hash_set<std::string> seen;  // a relay that comes twice counts once
+  for (const pb::Relay& relay : briefing.relays()) {
+    if (DueSpan(relay) != span_ || relay.ways().empty() || !seen.insert(relay.SerializeAsString()).second) continue;
+    last_relays_[relay.service()] = span_;
+    const auto kept = std::ranges::find(kept_, relay.answered_in(), &Kept::span);
+    if (kept == kept_.end()) continue;
+    for (const pb::Relay::Ways& packed : relay.ways()) {
+      for (Way& way : UnpackWays(packed, catalog.service_count())) {
+        const LinkedCalls::Name name(Carrier::kNetwork, way.answer);
+        climb.Reach(std::move(way), relay.service(), name, *kept);
+      }
+    }
+  }
+  std::move(climb).Report(report);
+
+  Kept kept{.span = span_};
+  for (size_t i = 0; i < now.steps.size(); ++i) {
+    if (!AwaitsRelays(now.steps[i], span.host)) continue;
+    kept.steps.push_back(now.steps[i]);
+    kept.chains.push_back(now.chains[i]);
+  }
+  if (!kept.steps.empty()) kept_.push_back(std::move(kept));
+}
+
+// Most calls go to services that call nothing.
+bool ChainTests::AwaitsRelays(const Step& step, HostId host) const {
+  const LinkedCalls::Link& link = calls_.links().at({step.caller, step.callee});
+  const auto relay = last_relays_.find(step.callee);
+  return link.handed || std::ranges::count(link.servers, host) > 0 || span_ - link.first_seen < kYouthOfLink ||
+         (relay != last_relays_.end() && span_ - relay->second < kLifeOfRelays);
+}
+
+void ChainTests::AddWishes(const pb::Briefing& briefing, pb::Wishes& wishes) const {
+  const absl::flat_hash_set<ClaimKey> open(briefing.open_steps().begin(), briefing.open_steps().end());
+  std::set<ServiceId> handing;  // services whose answers need the coins of their own calls
+  const auto is_wanted = [&](const LinkedCalls::Pair& pair, const LinkedCalls::Link& link) {
+    return open.contains(ClaimOf(pair.first, ClaimKind::kDepends, pair.second)) ||
+           span_ < link.wants_marks_until || handing.contains(pair.first);
+  };
+  for (bool more = true; std::exchange(more, false);) {
+    for (const auto& [pair, link] : calls_.links())
+      more |= link.handed && is_wanted(pair, link) && handing.insert(pair.second).second;
+  }
+  for (const auto& [pair, link] : calls_.links()) {
+    if (link.per_s == 0 || !is_wanted(pair, link)) continue;
+    const Demand demand{.input = KeyOf(pair.second, false),
+                        .per_s = link.per_s,
+                        .servers = link.servers,
+                        .relayed_per_s = std::min(kShareToHold * link.per_s, kMostMarksPerSecond),
+                        .recorded = link.followed};
+    ripplemap::AddWishes(pair.first, {&demand, 1}, wishes);
+  }
+}
+
+}  // namespace ripplemap

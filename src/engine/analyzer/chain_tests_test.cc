@@ -1,0 +1,339 @@
+#include "engine/analyzer/chain_tests.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <random>
+
+#include "engine/depends/steps.h"
+#include "engine/span/claim_key.h"
+#include "engine/span/test_catalog.h"
+
+namespace ripplemap {
+namespace {
+
+using enum Witness;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr double kThreshold = 12;
+constexpr uint16_t kHold = 2500;
+
+// Writes the records of scripted requests, and has the two hosts test them. Times are from a request's start.
+class Chains : public testing::Test {
+ protected:
+  struct Call {
+    ServiceId callee = kStore;
+    Offset called = 100;
+    Offset replied = 1000;
+    Witness witness = kReleased;
+    Coin coin;
+    uint32_t reply = 0;  // if it is a scripted answer
+    Carrier carrier = Carrier::kNetwork;
+    bool listed = true;
+  };
+  struct Request {
+    ServiceId service = kFront;
+    Offset answered = 0;
+    std::vector<Call> calls;
+    HostId client = kEdge;
+    Carrier carrier = Carrier::kNetwork;
+    bool closed = true;
+    bool continued = false;  // by a second message
+  };
+
+  static HostId HostOf(ServiceId service) { return service <= kSide ? kApp : kData; }
+  static uint32_t OwnerOf(ServiceId service) { return service % 2 + 1; }
+
+  bool Happens(double chance) { return std::bernoulli_distribution(chance)(random_); }
+  Coin Flip() {
+    const bool marked = Happens(1.0 / 64);
+    marks_ += marked ? 1 : 0;
+    return {.odds = 1024, .hold_us = kHold, .marked = marked, .held_us = marked ? kHold : uint16_t{0}};
+  }
+  // A call whose reply is due then.
+  Call Due(Offset due, Witness witness, ServiceId callee = kStore, Offset called = 100) {
+    const Coin coin = Flip();
+    return {.callee = callee, .called = called, .replied = due + coin.held_us, .witness = witness, .coin = coin};
+  }
+
+  // Returns the name of its answer.
+  uint32_t Serve(const Request& request) {
+    HostSpan& span = spans_[HostOf(request.service)];
+    const uint32_t owner = OwnerOf(request.service);
+    const uint32_t answer = ++last_name_;
+    if (request.carrier == Carrier::kNetwork) {
+      Channel& served = ChannelOf(span, true, request.service, owner);
+      const Message message{.at = now_ + request.answered,
+                            .name = answer,
+                            .peer = static_cast<uint16_t>(request.client),
+                            .unshown = true};
+      served.requests.push_back({.at = now_, .peer = message.peer});
+      served.replies.push_back(message);
+      if (request.continued) served.replies.emplace_back(message).name = ++last_name_;
+    }
+    for (const Call& call : request.calls) {
+      const uint32_t reply = call.reply != 0 ? call.reply : ++last_name_;
+      if (call.carrier == Carrier::kNetwork) {
+        Channel& calls = ChannelOf(span, false, call.callee, owner);
+        ++calls.peers[HostOf(call.callee)].requests;
+        calls.replies.push_back(
+            {.at = now_ + call.replied, .name = reply, .peer = static_cast<uint16_t>(HostOf(call.callee))});
+      }
+      if (call.coin.flipped()) span.reply_trials.push_back({call.callee, HostOf(call.callee), call.coin, reply});
+      if (!call.listed) continue;
+      span.traces.push_back({.owner = owner,
+                             .unix_server = OwnerOf(call.callee),
+                             .reply = reply,
+                             .answer = answer,
+                             .called = now_ + call.called,
+                             .replied = now_ + call.replied,
+                             .resumed = now_ + call.replied + 20,
+                             .answered = now_ + request.answered,
+                             .call = call.carrier,
+                             .request = request.carrier,
+                             .witness = request.answered < call.replied ? kIgnored : call.witness,
+                             .closed = request.closed});
+    }
+    return answer;
+  }
+
+  // A request with one call, and then this much work.
+  void ServeAfter(Offset work, Witness witness) {
+    const Call call = Due(1000, witness);
+    Serve({.answered = call.replied + work, .calls = {call}});
+  }
+
+  void Run(const std::function<void()>& script, int spans = 60) {
+    for (; spans > 0; --spans, ++span_) {
+      for (const HostId host : {kApp, kData}) {
+        spans_[host] = {.host = host, .span = span_, .sensor = Sensor::kOwners, .owners = {{}}};
+        for (const ServiceId service : catalog_.ServicesOn(host))
+          spans_[host].owners.push_back({.services = {service}, .followed_until = kWholeSpan});
+      }
+      for (now_ = 0; now_ < kWholeSpan; now_ += 50 * kMillisecond) script();
+      for (const HostId host : {kApp, kData}) {
+        pb::HostReport report;
+        report.set_span(span_);
+        hosts_[host].Analyze(catalog_, briefings_[host], spans_[host], report);
+        for (const pb::Evidence& evidence : report.evidence())
+          steps_[FromOf(evidence.claim())].Add(evidence, span_);
+        for (const pb::Relay& relay : report.relays()) *briefings_.at(relay.server()).add_relays() = relay;
+      }
+    }
+  }
+
+  bool Depends(ServiceId from, ServiceId to) { return steps_[from].Prove(to, kThreshold).has_value(); }
+
+  // The callers and callees of the replies that a host would have held.
+  std::vector<LinkedCalls::Pair> Wished(HostId host, ServiceId top) {
+    Steps::Needs needs;
+    steps_[top].AddNeeds(top, kThreshold, SpanStart(span_), needs);
+    pb::Briefing briefing;
+    for (const auto& [caller, callees] : needs) {
+      for (const ServiceId callee : callees) briefing.add_open_steps(ClaimOf(caller, ClaimKind::kDepends, callee));
+    }
+    pb::Wishes wishes;
+    hosts_[host].AddWishes(briefing, wishes);
+    std::vector<LinkedCalls::Pair> pairs;
+    for (const pb::Wish& wish : wishes.list()) pairs.emplace_back(wish.caller(), wish.service());
+    return pairs;
+  }
+
+  // side serves front over a Unix socket, and works long after its call to store.
+  Call AskSide(Call call) {
+    const Offset answered = call.replied + 10'000;
+    const uint32_t answer =
+        Serve({.service = kSide, .answered = answered, .calls = {call}, .carrier = Carrier::kUnix});
+    return {.callee = kSide, .replied = answered, .witness = kLinked, .reply = answer, .carrier = Carrier::kUnix};
+  }
+
+  // store asks names, and front gets its answer.
+  Call AskStore(bool asks_names) {
+    const Call lookup = Due(1000, kReleased, kNames, 300);
+    const Offset answered = lookup.replied + 5000;
+    Call call = Due(answered + 100, kReleased);
+    call.reply = Serve({.service = kStore,
+                        .answered = answered,
+                        .calls = asks_names ? std::vector{lookup} : std::vector<Call>(),
+                        .client = kApp});
+    return call;
+  }
+
+  const Catalog catalog_{TestCatalog()};
+  std::map<ServiceId, Steps> steps_;
+  int marks_ = 0;
+
+ private:
+  static Channel& ChannelOf(HostSpan& span, bool inbound, ServiceId service, uint32_t owner) {
+    for (Channel& channel : span.channels) {
+      if (channel.inbound == inbound && channel.service == service && channel.owner == owner) return channel;
+    }
+    return span.channels.emplace_back(
+        Channel{.inbound = inbound, .service = service, .owner = owner, .peers = {{kApp}, {kData}, {kEdge}}});
+  }
+
+  std::mt19937_64 random_{1};
+  std::array<HostSpan, 2> spans_;
+  std::array<ChainTests, 2> hosts_;
+  std::array<pb::Briefing, 2> briefings_;
+  SpanId span_ = kFirstSpan;
+  Offset now_ = 0;
+  uint32_t last_name_ = 0;
+};
+
+TEST_F(Chains, AFewMarksProveAReleasedWaitBeforeLongWork) {
+  const auto script = [&] { ServeAfter(20'000, kReleased); };
+  Run(script, 2);
+  for (marks_ = 0; !Depends(kFront, kStore) && marks_ < 100;) Run(script, 1);
+  EXPECT_LE(marks_, 8);
+}
+
+TEST_F(Chains, ALinkAloneProvesAWaitIfTheAnswerFollowsAtOnce) {
+  Run([&] { ServeAfter(500, kLinked); });
+  EXPECT_TRUE(Depends(kFront, kStore));
+}
+
+TEST_F(Chains, ALinkBeforeLongWorkIsOnlyTracedAndGetsNoMarks) {
+  Run([&] { ServeAfter(5000, kLinked); });
+  EXPECT_FALSE(Depends(kFront, kStore));
+  EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore}));
+  EXPECT_THAT(Wished(kApp, kFront), IsEmpty());
+}
+
+TEST_F(Chains, AnAnswerThatKeepsStepWithAReplyIsExposedByItsMarks) {
+  Run([&] { Serve({.answered = 1300, .calls = {Due(1000, kReleased)}}); }, 200);
+  EXPECT_FALSE(steps_[kFront].IsAhead(kStore));
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, AWitnessOfAFewCallsAmongManyIsNotBelieved) {
+  Run(
+      [&] {
+        Call call = Due(1000, kReleased);
+        call.listed = Happens(0.05);
+        Serve({.answered = call.replied + 5000, .calls = {call}});
+      },
+      600);
+  EXPECT_FALSE(Depends(kFront, kStore));
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, AWitnessIsNotBelievedWhereAnswersOftenOvertakeTheReply) {
+  Run([&] { ServeAfter(Happens(0.2) ? -900 : 5000, kReleased); });
+  EXPECT_FALSE(Depends(kFront, kStore));
+}
+
+TEST_F(Chains, ALaterCallPassesOnAWaitOnceItsOwnHoldsBearItOut) {
+  Run([&] {
+    const Call first = Due(1000, kLinked);
+    const Call second = Due(first.replied + 9000, kLinked, kNames, first.replied + 200);
+    Serve({.answered = second.replied + 200, .calls = {first, second}});
+  });
+  EXPECT_TRUE(Depends(kFront, kStore));
+}
+
+// The second reply and the answer both come at a tick, which swallows every hold on the first reply.
+TEST_F(Chains, BackgroundCallsThatEndAtTheAnswersTickProveNothing) {
+  Run(
+      [&] {
+        const Call first = Due(1000, kLinked);
+        Serve({.answered = 10'200, .calls = {first, Due(10'000, kLinked, kNames, first.replied + 200)}});
+      },
+      200);
+  EXPECT_FALSE(Depends(kFront, kStore));
+  EXPECT_FALSE(Depends(kFront, kNames));
+}
+
+TEST_F(Chains, TheFasterOfTwoCallsIsProvedIfTheOtherEndsSoonAfterIt) {
+  Run([&] {
+    Call faster = Due(1000, kLinked);
+    const Call slower{.callee = kNames, .called = 120, .replied = 1500, .witness = kLinked};
+    if (!faster.coin.marked) faster.witness = kUnknown;
+    Serve({.answered = std::max(faster.replied, slower.replied) + 200, .calls = {faster, slower}});
+  });
+  EXPECT_TRUE(Depends(kFront, kStore));
+}
+
+TEST_F(Chains, APushIsNoAnswer) {
+  Run([&] {
+    const Call call = Due(1000, kLinked);
+    Serve({.answered = call.replied + 200, .calls = {call}, .closed = Happens(0.1)});
+  });
+  EXPECT_FALSE(Depends(kFront, kStore));
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, AHoldBehindAUnixSocketProvesBothSteps) {
+  const auto script = [&] {
+    const Call call = AskSide(Due(1000, kReleased));
+    Serve({.answered = call.replied + 200, .calls = {call}});
+  };
+  Run(script, 3);
+  steps_[kFront].Settle(kStore);
+  EXPECT_THAT(Wished(kApp, kFront), ElementsAre(LinkedCalls::Pair(kSide, kStore)));
+  steps_[kFront].Restart(kStore);
+  Run(script);
+  EXPECT_TRUE(Depends(kFront, kSide));
+  EXPECT_EQ(steps_[kFront].Prove(kStore, kThreshold).value().through, Steps::Through{kSide});
+}
+
+TEST_F(Chains, AnAnswerThatKeepsStepWithAUnixServerIsExposedByHoldsBehindIt) {
+  Run([&] { Serve({.answered = 11'200, .calls = {AskSide(Due(1000, kReleased))}}); }, 200);
+  EXPECT_TRUE(Depends(kSide, kStore));
+  EXPECT_FALSE(Depends(kFront, kSide));
+  EXPECT_FALSE(Depends(kFront, kStore));
+}
+
+TEST_F(Chains, AWayIsRelayedOnlyToTheClientThatGotItsAnswer) {
+  Run([&] {
+    const bool of_front = Happens(0.5);
+    const Call call = AskStore(of_front);
+    Serve({.service = of_front ? kFront : kSide, .answered = call.replied + 3000, .calls = {call}});
+  });
+  EXPECT_TRUE(Depends(kFront, kNames));
+  EXPECT_TRUE(Depends(kSide, kStore));
+  EXPECT_THAT(steps_[kSide].Origins(), ElementsAre(kStore));
+  EXPECT_THAT(Wished(kData, kFront), IsEmpty());
+}
+
+// Most of front's requests wait for store, but not those for which store asks names.
+TEST_F(Chains, AStepIsTestedOnTheRequestsThatRunFromEndToEnd) {
+  Run(
+      [&] {
+        const bool reaches_names = Happens(0.1);
+        const Call call = AskStore(reaches_names);
+        const Offset answered = call.replied - (reaches_names ? call.coin.held_us : 0) + 200;
+        Call linked = call;
+        linked.witness = kLinked;
+        Serve({.answered = answered, .calls = {linked}});
+      },
+      600);
+  EXPECT_TRUE(Depends(kFront, kStore));
+  EXPECT_TRUE(steps_[kFront].IsAhead(kNames));
+  EXPECT_FALSE(Depends(kFront, kNames));
+}
+
+TEST_F(Chains, OnlyAServiceWithFewRequestsIsAConsumer) {
+  Run([&] {
+    for (const ServiceId service : {kFront, kSide}) {
+      const Call call = Due(1000, kReleased);
+      Serve({.service = service, .answered = call.replied + 5000, .calls = {call}, .carrier = Carrier::kDelivery});
+    }
+    if (Happens(0.3)) Serve({.service = kSide, .answered = 100});
+  });
+  EXPECT_TRUE(Depends(kFront, kStore));
+  EXPECT_FALSE(Depends(kSide, kStore));
+}
+
+TEST_F(Chains, ACallIsIgnoredOnlyIfAllOfTheAnswerLeavesFirst) {
+  Run([&] {
+    for (const ServiceId service : {kFront, kSide})
+      Serve({.service = service, .answered = 300, .calls = {Call()}, .continued = service == kSide});
+  });
+  EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore, .ignored = true}));
+  EXPECT_THAT(steps_[kSide].Traces(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace ripplemap

@@ -1,0 +1,252 @@
+#include "engine/analyzer/linked_calls.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+#include "engine/core/insert_once.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr SpanId kLifeOfLink = kDay / kSpanLength;
+constexpr SpanId kSpansToFadeMarks = 6 * kHour / kSpanLength;
+constexpr SpanId kLifeOfWish = kMinute / kSpanLength;
+constexpr double kWeightOfSpan = 0.1;
+constexpr size_t kMostCallsOfRequest = 256;
+// A loop in the background of a server looks like a consumer's, but that server's answers don't wait for it.
+constexpr float kDeliveriesForEachRequest = 10;
+
+struct Place {
+  const Channel* channel = nullptr;  // null if two messages have the name
+  const Message* message = nullptr;
+};
+
+// Adds the entry, or else spoils the one that has its key.
+template <typename Map>
+void AddUnique(Map& map, const typename Map::key_type& key, const typename Map::mapped_type& value) {
+  const auto [entry, added] = map.try_emplace(key, value);
+  if (!added) entry->second = {};
+}
+
+template <typename Map>
+typename Map::mapped_type Lookup(const Map& map, const typename Map::key_type& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? typename Map::mapped_type() : found->second;
+}
+
+}  // namespace
+
+// The work on one span.
+class LinkedCalls::Join {
+ public:
+  Join(const Catalog& catalog, const HostSpan& span, LinkedCalls& host)
+      : catalog_(catalog), span_(span), host_(host) {
+    for (const Channel& channel : span.channels) Index(channel);
+    for (const ReplyTrial& trial : span.reply_trials) AddUnique(coins_, {trial.service, trial.name}, trial.coin);
+  }
+
+  std::vector<Step> Run() && {
+    std::vector<const CallTrace*> rows;
+    for (const CallTrace& row : span_.traces) {
+      if (FollowedService(row.owner) != kNoService && row.answered != CallTrace::kNever) rows.push_back(&row);
+    }
+    // A request that is served over a Unix socket is answered before its client's is, and so judged first.
+    const auto request_of = [](const CallTrace* row) {
+      return std::tuple(row->answered, row->owner, row->request, row->answer);
+    };
+    std::ranges::stable_sort(rows, {}, [&](const CallTrace* row) { return std::pair(request_of(row), row->called); });
+    for (auto first = rows.begin(), end = first; first != rows.end(); first = end) {
+      while (end != rows.end() && request_of(*end) == request_of(*first)) ++end;
+      AddRequest({first, end});
+    }
+    for (const LinkedCall& call : judged_) Learn(call);
+    for (const auto& [pair, counts] : counts_) {
+      Link& link = host_.links_.at(pair);
+      link.habit.Add(counts);
+      link.calls = static_cast<uint32_t>(counts.calls);
+    }
+    std::ranges::stable_sort(steps_, {}, &Step::reply);
+    return std::move(steps_);
+  }
+
+ private:
+  ServiceId ServiceOf(uint32_t owner) const {
+    if (owner >= span_.owners.size() || span_.owners[owner].services.size() != 1) return kNoService;
+    const ServiceId service = span_.owners[owner].services.front();
+    return catalog_.WhyUnvouched(service).empty() ? service : kNoService;
+  }
+
+  ServiceId FollowedService(uint32_t owner) const {
+    return owner < span_.owners.size() && span_.owners[owner].followed_until > 0 ? ServiceOf(owner) : kNoService;
+  }
+
+  // Datagrams' names are often alike, so one counts only if no other owner has it.
+  void Index(const Channel& channel) {
+    const ServiceId caller = FollowedService(channel.owner);
+    if (caller == kNoService && !channel.udp) return;
+    for (const Message& reply : channel.replies)
+      AddUnique(channel.inbound ? answers_ : replies_, reply.name, {&channel, &reply});
+    if (channel.udp && !channel.inbound && channel.recorded_until < kWholeSpan) thinned_.insert(channel.service);
+    if (caller == kNoService) return;
+    const Offset until = std::min(span_.owners[channel.owner].followed_until, channel.recorded_until);
+    const auto count = static_cast<float>(std::ranges::lower_bound(channel.replies, until, {}, &Message::at) -
+                                          channel.replies.begin());
+    if (channel.inbound) {
+      host_.work_[caller] -= kDeliveriesForEachRequest * count;
+      return FindContinued(channel);
+    }
+    Link& link = host_.LinkOf({caller, channel.service}, span_.span);
+    counts_[{caller, channel.service}].calls += count;
+    const double share = static_cast<double>(until) / kWholeSpan;
+    if (share > 0 && std::abs(share - link.followed) > share / 5) link.followed = share;
+    double requests = 0;
+    for (const Channel::Peer& peer : channel.peers) {
+      requests += peer.requests;
+      InsertOnce(peer.host, link.servers);
+    }
+    link.per_s = std::lerp(link.per_s, requests * kSecond / kSpanLength, link.per_s == 0 ? 1 : kWeightOfSpan);
+  }
+
+  // Headers can leave early, while the rest of the answer waits.
+  void FindContinued(const Channel& channel) {
+    absl::flat_hash_map<std::pair<uint16_t, uint16_t>, uint32_t> last_answers;
+    auto request = channel.requests.begin();
+    for (const Message& reply : channel.replies) {
+      for (; request != channel.requests.end() && request->at <= reply.at; ++request)
+        last_answers.erase({request->peer, request->connection});
+      const auto [last, is_first] = last_answers.try_emplace({reply.peer, reply.connection}, reply.name);
+      if (!is_first && reply.name != kNameOfGoodbye) continued_.insert(std::exchange(last->second, reply.name));
+    }
+  }
+
+  // Near the end of the records a held reply would be missed, so the coin would choose the trials.
+  bool AttachCoin(ServiceId caller, LinkedCall& call) const {
+    CallTrace& row = call.row;
+    Offset until = span_.owners[row.owner].followed_until;
+    if (row.call == Carrier::kUnix) {
+      call.callee = ServiceOf(row.unix_server);
+      call.handed = true;
+    } else {
+      const Place place = Lookup(replies_, row.reply);
+      if (place.channel == nullptr || place.channel->owner != row.owner) return false;
+      call.callee = place.channel->service;
+      row.replied = place.message->at;
+      until = std::min(until, place.channel->recorded_until);
+      if (!thinned_.contains(call.callee)) call.coin = Lookup(coins_, {call.callee, row.reply});
+      call.handed = call.callee == caller && !call.coin.flipped() &&
+                    place.channel->peers[place.message->peer].host == span_.host;
+    }
+    if (call.handed) {
+      const HandedCoin handed = Lookup(handed_, {row.call, row.reply});
+      call.coin = handed.coin;
+      call.went_on = handed.went_on;
+    }
+    if (row.replied - call.coin.held_us + Offset{kHoldLimitUs} > until) call.coin.odds = 0;
+    return call.callee != kNoService && catalog_.WhyUnvouched(call.callee).empty();
+  }
+
+  // What all of the request's steps have in common, if its end is in the records.
+  std::optional<Step> EndOf(const CallTrace& row) const {
+    Step step{.answer = {row.request, row.answer}, .caller = ServiceOf(row.owner)};
+    if (row.answered >= span_.owners[row.owner].followed_until) return std::nullopt;
+    if (row.request == Carrier::kUnix) step.client = span_.host;
+    if (row.request == Carrier::kDelivery && Lookup(host_.work_, step.caller) <= 0) return std::nullopt;
+    if (row.request != Carrier::kNetwork) return step;
+    const Place place = Lookup(answers_, row.answer);
+    if (place.channel == nullptr || place.channel->owner != row.owner || row.answer == kNameOfGoodbye)
+      return std::nullopt;
+    step.answers = step.shown = !place.message->unshown;
+    const HostId client = place.channel->peers[place.message->peer].host;
+    if (!place.channel->udp && client != kNoHost && !catalog_.ServicesOn(client).empty()) step.client = client;
+    return step;
+  }
+
+  void Count(ServiceId caller, const LinkedCall& call) {
+    LinkCounts& counts = counts_[{caller, call.callee}];
+    counts.calls += call.row.call == Carrier::kUnix ? 1 : 0;
+    ++counts.rows;
+    counts.closed += call.row.closed ? 1 : 0;
+    counts.linked += call.linked() ? 1 : 0;
+    counts.ignored += call.row.witness == Witness::kIgnored ? 1 : 0;
+  }
+
+  void AddRequest(std::span<const CallTrace* const> rows) {
+    const CallTrace& any = *rows.front();
+    const ServiceId caller = ServiceOf(any.owner);
+    if (any.request == Carrier::kDelivery) ++host_.work_[caller];
+    const size_t first = judged_.size();
+    for (const CallTrace* row : rows) {
+      LinkedCall call{.row = *row};
+      if (!AttachCoin(caller, call)) call = {.row = *row, .habit = &unnamed_};
+      if (call.callee != kNoService) {
+        Link& link = host_.LinkOf({caller, call.callee}, span_.span);
+        link.handed |= call.handed;
+        call.habit = &link.habit;
+        Count(caller, call);
+      }
+      judged_.push_back(call);
+    }
+    const std::optional<Step> end = EndOf(any);
+    if (!end || rows.size() > kMostCallsOfRequest) return judged_.resize(first);
+    const std::span<LinkedCall> calls = std::span(judged_).subspan(first);
+    JudgeRequest(calls);
+    if (end->client == span_.host) handed_[end->answer] = CoinOfAnswer(calls);
+    for (const LinkedCall& call : calls) {
+      if (call.callee != kNoService) AddStep(*end, call);
+    }
+  }
+
+  void AddStep(Step step, const LinkedCall& call) {
+    Link& link = host_.links_.at({step.caller, call.callee});
+    if (call.wants_marks) link.wants_marks_until = span_.span + kLifeOfWish;
+    if (call.row.witness == Witness::kIgnored && call.row.request == Carrier::kNetwork &&
+        !continued_.contains(call.row.answer))
+      ++link.ignored;
+    step.reply = {call.row.call, call.row.reply};
+    step.callee = call.callee;
+    step.bet = call.bet;
+    step.prompt = call.prompt;
+    step.linked = call.linked() && link.habit.IsLinked() && !link.habit.kind(call.kind).IsRefuted();
+    step.answers |= link.habit.LeadsToAnswers();
+    step.shown |= step.answers && call.row.closed;
+    steps_.push_back(step);
+  }
+
+  const Catalog& catalog_;
+  const HostSpan& span_;
+  LinkedCalls& host_;
+  absl::flat_hash_map<uint32_t, Place> replies_;
+  absl::flat_hash_map<uint32_t, Place> answers_;
+  absl::flat_hash_map<std::pair<ServiceId, uint32_t>, Coin> coins_;
+  absl::flat_hash_set<ServiceId> thinned_;  // servers of datagrams, some of which are not in the records
+  absl::flat_hash_set<uint32_t> continued_;  // answers that another message follows
+  absl::flat_hash_map<Name, HandedCoin> handed_;
+  Habit unnamed_;  // of calls to no service, which never has a margin
+  std::map<Pair, LinkCounts> counts_;
+  std::vector<LinkedCall> judged_;
+  std::vector<Step> steps_;
+};
+
+LinkedCalls::Link& LinkedCalls::LinkOf(Pair pair, SpanId span) {
+  const auto [entry, added] = links_.try_emplace(pair);
+  if (added) entry->second.first_seen = span;
+  entry->second.last_seen = span;
+  return entry->second;
+}
+
+std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const HostSpan& span) {
+  std::erase_if(links_, [&](const auto& entry) { return std::abs(span.span - entry.second.last_seen) > kLifeOfLink; });
+  for (auto& [pair, link] : links_) {
+    link.calls = link.ignored = 0;
+    if (span.span % kSpansToFadeMarks == 0) link.habit.FadeMarks();
+  }
+  if (span.traces.empty()) return {};
+  for (auto& [service, work] : work_) work *= 1 - kWeightOfSpan;
+  return Join(catalog, span, *this).Run();
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "engine/depends/sequels.h"
+#include "engine/span/host_span.h"
+
+namespace ripplemap {
+
+// Joins one host's traces with its messages and with the coins of their replies, judges each request, and keeps
+// the habits of the host's services.
+class LinkedCalls {
+ public:
+  // A caller and a callee.
+  using Pair = std::pair<ServiceId, ServiceId>;
+  // The name of a message. Those over Unix sockets have names of their own.
+  using Name = std::pair<Carrier, uint32_t>;
+
+  // One call's part in the chains through it.
+  struct Step {
+    Name reply;
+    Name answer;
+    ServiceId caller = kNoService;
+    ServiceId callee = kNoService;
+    HostId client = kNoHost;  // that got the answer, if it may have a step of its own
+    StepBet bet;
+    bool prompt = false;
+    bool linked = false;
+    bool answers = false;  // the message that it leads to may end a chain. No hold can change this
+    bool shown = false;    // that very message is shown to be an answer
+  };
+  struct Link {
+    Habit habit;
+    SpanId first_seen = 0;
+    SpanId last_seen = 0;
+    bool handed = false;  // its replies have no coins, so holds on the callee's own calls test it
+    SpanId wants_marks_until = 0;  // whether or not the mapper has an open step here
+    double per_s = 0;
+    std::vector<HostId> servers;  // in rising order
+    double followed = 1;          // the share of a span, lately
+    // In the last span, while the caller was followed.
+    uint32_t calls = 0;
+    uint32_t ignored = 0;
+  };
+
+  // Give it the spans in order, after ShownAnswers has marked them. The result is by rising `reply`.
+  std::vector<Step> Add(const Catalog& catalog, const HostSpan& span);
+  const std::map<Pair, Link>& links() const { return links_; }
+
+ private:
+  class Join;
+
+  Link& LinkOf(Pair pair, SpanId span);
+
+  std::map<Pair, Link> links_;
+  std::map<ServiceId, float> work_;  // deliveries, less ten times the requests; it fades
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,96 @@
+#include "engine/depends/habits.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ripplemap {
+namespace {
+
+// These are margins, chosen well above the rates at which real runtimes' links err.
+constexpr double kLeastMargin = 0.15;
+constexpr double kMostLostForEachPrompt = 0.4;
+constexpr float kLeastShareClosed = 0.2;  // of the calls, like the next
+constexpr float kLeastShareLinked = 0.1;
+constexpr float kMostIgnoredForEachLinked = 0.1;
+constexpr float kFewestCalls = 5;
+constexpr float kWonForEachLost = 4;
+constexpr float kLostForEachWon = 2;
+
+// These only set how fast a habit is learned.
+constexpr double kMostShare = 0.98;
+constexpr double kPriorMarks = 3;
+constexpr double kPriorLostShare = 0.05;
+constexpr float kMarksToDecide = 12;
+constexpr float kMostMarks = 64;
+constexpr float kMostCalls = 2000;
+
+}  // namespace
+
+void CallKind::AddUnheld(float hold_needed) {
+  const float kept = unheld_ < kMostCalls ? 1 : 0.5;
+  unheld_ = kept * unheld_ + 1;
+  for (uint32_t lane = 0; lane < kHoldLengths; ++lane)
+    prompt_[lane] = kept * prompt_[lane] + (hold_needed <= static_cast<float>(HoldOfLane(lane)) ? 1.F : 0.F);
+}
+
+void CallKind::AddMark(bool went_on) {
+  if (won_ + lost_ >= kMostMarks) FadeMarks();
+  ++(went_on ? lost_ : won_);
+}
+
+void CallKind::FadeMarks() {
+  won_ /= 2;
+  lost_ /= 2;
+}
+
+double CallKind::PromptShare(uint32_t hold_us) const {
+  return std::min<double>(prompt_[LaneOfHold(hold_us)] / (unheld_ + 1), kMostShare);
+}
+
+double CallKind::LostShare() const {
+  return std::max((lost_ + kPriorMarks * kPriorLostShare) / (won_ + lost_ + kPriorMarks), 1 - kMostShare);
+}
+
+bool CallKind::HasMargin(uint32_t hold_us) const {
+  const double prompt = PromptShare(hold_us);
+  return LostShare() <= std::min(prompt - kLeastMargin, kMostLostForEachPrompt * prompt);
+}
+
+double CallKind::Score(uint32_t hold_us, bool looks_unheld) const {
+  if (!HasMargin(hold_us)) return 0;
+  return std::log(looks_unheld ? LostShare() / PromptShare(hold_us)
+                               : (1 - LostShare()) / (1 - PromptShare(hold_us)));
+}
+
+bool CallKind::IsBorneOut() const { return won_ >= kWonForEachLost * std::max(lost_, 1.F); }
+
+bool CallKind::IsRefuted() const { return lost_ >= kLostForEachWon * (won_ + 1); }
+
+bool CallKind::IsUndecided() const {
+  return won_ + lost_ < kMarksToDecide && PromptShare(kLongestHoldUs) > kLeastMargin;
+}
+
+void Habit::Add(const LinkCounts& more) {
+  const float kept = counts_.calls < kMostCalls ? 1 : 0.5;
+  for (const auto count :
+       {&LinkCounts::calls, &LinkCounts::rows, &LinkCounts::closed, &LinkCounts::linked, &LinkCounts::ignored})
+    counts_.*count = kept * counts_.*count + more.*count;
+}
+
+bool Habit::LeadsToAnswers() const {
+  return counts_.closed >= std::max({kFewestCalls, kLeastShareClosed * counts_.calls, counts_.rows / 2});
+}
+
+bool Habit::IsLinked() const {
+  return counts_.linked >= std::max({kFewestCalls, kLeastShareLinked * counts_.calls, counts_.ignored});
+}
+
+bool Habit::IsWitnessed() const {
+  return LeadsToAnswers() && IsLinked() && counts_.ignored <= kMostIgnoredForEachLinked * counts_.linked;
+}
+
+void Habit::FadeMarks() {
+  for (auto& [key, kind] : kinds_) kind.FadeMarks();
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,86 @@
+// What earlier spans have shown of one service's calls to one callee. A trial is scored by these counts alone,
+// so its own coin can't change its stakes.
+#pragma once
+
+#include <array>
+#include <map>
+#include <utility>
+
+#include "engine/budget/trial.h"
+#include "engine/catalog/catalog.h"
+
+namespace ripplemap {
+
+// Where a call's request stood when the reply was due. No hold on that reply can change it.
+enum class Stage : uint8_t {
+  kAlone,     // no other call of the request was out
+  kBeside,    // one was, and ended soon afterwards
+  kBehind,    // one ended much later
+  kAnswered,  // the answer had left
+};
+
+// The calls of a habit that are alike until their replies are due.
+class CallKind {
+ public:
+  // The callee whose reply the request had last, or kNoService, and the stage.
+  using Key = std::pair<ServiceId, Stage>;
+
+  // `hold_needed` is the shortest hold that the call's sequel was prompt enough for.
+  void AddUnheld(float hold_needed);
+  void AddMark(bool went_on);
+
+  // Whether marks and shams differ so much that no small flaw in the links can win the bet.
+  bool HasMargin(uint32_t hold_us) const;
+  // The log likelihood ratio of a mark, or 0 without a margin.
+  double Score(uint32_t hold_us, bool looks_unheld) const;
+  // Whether holds on these replies have stopped their requests, so that an earlier call's sequel may lead
+  // through them.
+  bool IsBorneOut() const;
+  // Whether they have mostly failed to.
+  bool IsRefuted() const;
+  // Whether more marks may yet bear it out, or give it a margin.
+  bool IsUndecided() const;
+  // Halves the counts of marks, so that a kind which has failed is tried again.
+  void FadeMarks();
+
+ private:
+  double PromptShare(uint32_t hold_us) const;
+  double LostShare() const;
+
+  float unheld_ = 0;
+  std::array<float, kHoldLengths> prompt_{};  // of those, for each length of hold
+  float won_ = 0;                             // marks
+  float lost_ = 0;
+};
+
+// Counts of one caller's calls to one callee, while the caller was followed.
+struct LinkCounts {
+  float calls = 0;
+  float rows = 0;  // whose links lead back to a request
+  // These three are among the rows.
+  float closed = 0;
+  float linked = 0;
+  float ignored = 0;
+};
+
+// A kernel's links err now and then, and the rows that they then make are the very ones that mislead. So what
+// only a kernel can tell is believed only of a habit, and never of a few calls among many.
+class Habit {
+ public:
+  void Add(const LinkCounts& more);
+  // Whether the messages that these calls lead to are answers.
+  bool LeadsToAnswers() const;
+  // Whether links lead from their replies to those messages.
+  bool IsLinked() const;
+  // Whether Witness::kReleased counts.
+  bool IsWitnessed() const;
+
+  CallKind& kind(CallKind::Key key) { return kinds_[key]; }
+  void FadeMarks();
+
+ private:
+  LinkCounts counts_;  // they fade
+  std::map<CallKind::Key, CallKind> kinds_;
+};
+
+}  // namespace ripplemap

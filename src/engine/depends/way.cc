@@ -1,0 +1,56 @@
+#include "engine/depends/way.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "engine/stats/tally.h"
+
+namespace ripplemap {
+
+void Way::Add(ServiceId callee, StepBet bet, bool prompt) {
+  slow |= prompt ? 0 : 1U << chain.size();
+  chain.push_back(callee);
+  bets.push_back(bet);
+}
+
+bool Way::GoesOn() const {
+  return chain.size() < kMostSteps && (linked || slow == 0 || Tests(std::countr_zero(slow)));
+}
+
+void PackWays(std::span<const Way> ways, pb::Relay::Ways& packed) {
+  packed.mutable_chain()->Assign(ways.front().chain.begin(), ways.front().chain.end());
+  for (const Way& way : ways) {
+    packed.add_answers(way.answer);
+    packed.add_flaws(way.slow << 1 | (way.linked ? 0 : 1));
+    for (const StepBet& bet : way.bets)
+      packed.add_bets(bet.odds == 0 ? 0 : CellOf({.odds = bet.odds, .marked = bet.marked}, bet.level));
+  }
+}
+
+std::vector<Way> UnpackWays(const pb::Relay::Ways& packed, size_t service_count) {
+  const Way::Chain chain(packed.chain().begin(), packed.chain().end());
+  if (chain.empty() || chain.size() >= Way::kMostSteps || std::ranges::max(chain) >= service_count ||
+      packed.flaws_size() != packed.answers_size() ||
+      std::cmp_not_equal(packed.bets_size(), chain.size() * packed.answers_size()))
+    return {};
+  std::vector<Way> ways;
+  auto cell = packed.bets().begin();
+  for (int i = 0; i < packed.answers_size(); ++i) {
+    Way& way = ways.emplace_back(Way{.chain = chain,
+                                     .slow = packed.flaws(i) >> 1,
+                                     .linked = packed.flaws(i) % 2 == 0,
+                                     .answer = packed.answers(i)});
+    if (way.slow >> chain.size() != 0) return {};
+    while (way.bets.size() < chain.size()) {
+      const Tally::Entry entry{*cell++};
+      if (entry.cell >> 8 > kTrialMaxOdds || entry.level() > kTopLevel) return {};
+      way.bets.push_back({.odds = static_cast<uint16_t>(entry.cell >> 8),
+                          .level = static_cast<int8_t>(entry.level()),
+                          .marked = entry.marked()});
+    }
+  }
+  return ways;
+}
+
+}  // namespace ripplemap
