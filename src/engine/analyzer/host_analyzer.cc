@@ -101,7 +101,6 @@ struct HostAnalyzer::State {
     if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary() && !urgent) return;
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
-    answers.AddWishes(wishes);
     chains.AddWishes(briefing, wishes);
     for (const auto& [service, tests] : services) {
       tests.alone.AddWishes(wishes);

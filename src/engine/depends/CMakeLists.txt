@@ -1,1 +1,1 @@
-ripple_library(engine_depends DEPS engine_pairing engine_stats budget absl::flat_hash_map)
+ripple_library(engine_depends DEPS engine_stats budget absl::flat_hash_map)

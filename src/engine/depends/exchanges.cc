@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "engine/pairing/held_requests.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
@@ -42,7 +41,10 @@ void Follow(const Exchange& last, Exchange& next) {
 }  // namespace
 
 std::vector<Exchange> ExchangesOf(const Channel& channel, Offset tick) {
-  const Holds holds = HoldsOn(channel);
+  absl::flat_hash_map<std::pair<Offset, uint32_t>, uint16_t> holds;  // by the request's time and name
+  for (const Trial& trial : channel.trials) {
+    if (trial.coin.marked) holds[{trial.at, trial.name}] = trial.coin.held_us;
+  }
   std::vector<Exchange> exchanges;
   std::vector<int> open_before;  // for each, the one that was open on its connection when it came
   exchanges.reserve(channel.requests.size());

@@ -10,7 +10,6 @@ namespace {
 constexpr float kNatsOfSilentPause = 0.64;
 constexpr float kNatsOfPush = -2.3;
 constexpr float kShownByPauses = 3;
-constexpr float kFailedByHolds = -4;
 constexpr float kMostNats = 10;
 
 // The rest are fitted, to the scenes of pairing_test.cc and to captures of nginx, Redis and gRPC.
@@ -28,7 +27,6 @@ constexpr float kMemoryOfSlowest = 0.98;
 constexpr Micros kShortestSilence = kSecond;
 constexpr Micros kLongestSilence = 10 * kMinute;
 constexpr size_t kMostConnections = 8192;
-constexpr uint8_t kLongestRow = 4;
 
 constexpr uint32_t kUnknownCount = 1 << 30;
 
@@ -37,13 +35,7 @@ constexpr uint32_t kUnknownCount = 1 << 30;
 std::vector<Paired> Pairing::Add(const Channel& channel, SpanId span) {
   stretch_ += span == goes_on_in_ ? 0 : 1;
   goes_on_in_ = channel.recorded_until < kWholeSpan ? -1 : span + 1;
-  left_to_holds_ = 0;
-  if (SpanStart(span) % kDay == 0) failed_ /= 2;
-  const Holds holds = HoldsOn(channel);
-  const auto ask = [&](const Message& request) {
-    const auto hold = holds.find({request.at, request.name});
-    Ask(Find(channel, request), request, hold == holds.end() ? 0 : hold->second);
-  };
+  const auto ask = [&](const Message& request) { Ask(Find(channel, request), request); };
   paired_.reserve(channel.replies.size());
   auto request = channel.requests.begin();
   for (const Message& reply : channel.replies) {
@@ -53,10 +45,7 @@ std::vector<Paired> Pairing::Add(const Channel& channel, SpanId span) {
   std::for_each(request, channel.requests.end(), ask);
   clock_ += channel.recorded_until;
   ForgetOld();
-  for (auto& [key, connection] : connections_) {
-    connection.pending.clear();
-    connection.place = kNoPlace;
-  }
+  for (auto& [key, connection] : connections_) connection.place = kNoPlace;
   return std::exchange(paired_, {});
 }
 
@@ -84,7 +73,7 @@ bool Pairing::IsOver(const Connection& connection, Micros now) {
          now - connection.replied > kShortestSilence;
 }
 
-void Pairing::Ask(Connection& connection, const Message& request, uint16_t held_us) {
+void Pairing::Ask(Connection& connection, const Message& request) {
   // The exchange before such a turn was a handshake, or else this one is a part of it.
   if (request.turn == TurnKind::kExtra && !connection.open && connection.place != kNoPlace)
     paired_[connection.place].latency = 0;
@@ -96,10 +85,6 @@ void Pairing::Ask(Connection& connection, const Message& request, uint16_t held_
                                std::exchange(connection.unanswered, 0) == 0;
     if (connection.after_silence)
       connection.by_pauses = std::min(connection.by_pauses + kNatsOfSilentPause, kMostNats);
-    connection.in_row = connection.pause < kAtOnceUs && !connection.opening
-                            ? std::min<uint8_t>(connection.in_row + 1, kLongestRow)
-                            : 0;
-    connection.held_us = held_us;
     connection.timed = request.turn != TurnKind::kGoodbye;
   }
   ++connection.unanswered;
@@ -136,41 +121,10 @@ Paired Pairing::Reply(Connection& connection, const Message& reply) {
                      connection.pause > std::max(kPausesOfPacedClient * usual, kAtOnceUs);
   if (shown || paced) connection.slowest = std::max(connection.slowest * kMemoryOfSlowest, latency);
   if (connection.by_pauses > 0) connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
-  Paired paired;
-  if (shown || paced || (waits && connection.in_row == 0))
-    paired.standing = shown ? Standing::kAnswer : Standing::kLikely;
-  if (!shown && !opening) paired.standing = std::max(paired.standing, ByHolds(connection, now));
+  Paired paired{.answer = shown};
   // A push among answers can pass for one of them only if it takes about as long.
   if (alone && (shown || paced || (waits && latency <= 2 * connection.slowest))) paired.latency = latency;
   return paired;
-}
-
-// Each connection that is tried can win by chance. The doubt rises with those that have failed, so that these
-// chances have a small sum however many subscribers come and go.
-Standing Pairing::ByHolds(Connection& connection, Micros now) {
-  // An acknowledgement has its own place in a row, or its own pause.
-  const int kind =
-      connection.in_row > 0 ? -connection.in_row : std::ilogb(std::max(connection.pause / kAtOnceUs, 1.F));
-  HeldRequests& holds = connection.by_holds[kind];
-  holds.Add(connection.asked, now, connection.held_us, 2 * std::log1p(static_cast<float>(failed_)));
-  if (holds.nats() < kFailedByHolds && !std::exchange(connection.failed, true)) ++failed_;
-  if (!holds.CanBet()) return Standing::kUnshown;
-  ++left_to_holds_;
-  const auto standing_of = [&](float latency) {
-    if (!holds.is_ahead()) return Standing::kUnshown;
-    return holds.Cover(latency) ? Standing::kAnswer : Standing::kLikely;
-  };
-  if (connection.held_us != 0) {
-    // A hold speaks for the span's exchanges before it as it does for those after it.
-    for (const Pending& earlier : std::exchange(connection.pending, {})) {
-      Standing& standing = paired_[earlier.place].standing;
-      if (earlier.kind == kind) standing = std::max(standing, standing_of(earlier.latency));
-    }
-  }
-  const Standing standing = standing_of(connection.latency);
-  if (standing != Standing::kAnswer)
-    connection.pending.push_back({connection.place, connection.latency, kind});
-  return standing;
 }
 
 void Pairing::ForgetOld() {

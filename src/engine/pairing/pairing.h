@@ -1,35 +1,26 @@
-// Finds which of a server's messages are answers. Claims, gains and health all go by this.
+// Finds which of a server's messages are answers. Claims and health both go by this.
 //
 // That a server's message follows a client's doesn't show that it waited for it, since a push follows the
 // acknowledgement of the last push too. So a message is an answer only by one of these kinds of evidence:
 //
 // - The kernel saw the client's message open the connection.
 // - It came just after a long pause, on a connection whose server has kept silent in such pauses.
-// - Holds on this connection's messages have lately moved the server's. Only a server's records have those.
 //
-// Invariant: evidence never passes from one connection to another. Only doubt does.
-// docs/internals/pairing.md gives the argument.
+// Invariant: evidence never passes from one connection to another. docs/internals/pairing.md gives the argument,
+// and says how the kernel's links show other answers.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
 #include <vector>
 
-#include "engine/pairing/held_requests.h"
 #include "engine/span/host_span.h"
 
 namespace ripplemap {
 
 // What is known of one of a server's messages.
-enum class Standing : uint8_t {
-  kUnshown,  // it may not have waited for any message of the client's
-  kLikely,   // its connection has had answers, which is enough for a gain's sums but supports no claim
-  kAnswer,
-};
-
 struct Paired {
-  Standing standing = Standing::kUnshown;
+  bool answer = false;  // or else it may not have waited for any message of the client's
   // From its request, in microseconds. It is 0 unless that is like the latencies of its connection's answers.
   // It is also 0 where requests overlap, where the server goes on later, and for a handshake.
   float latency = 0;
@@ -43,18 +34,10 @@ class Pairing {
  public:
   // Give it the spans in order, with or without gaps. The result has one entry for each of the replies.
   std::vector<Paired> Add(const Channel& channel, SpanId span);
-  // The last span's exchanges that only holds can show, on connections that have lasted long enough for that.
-  uint32_t left_to_holds() const { return left_to_holds_; }
 
  private:
   static constexpr uint32_t kNoPlace = UINT32_MAX;
 
-  // An exchange that a later hold in its span may show.
-  struct Pending {
-    uint32_t place = 0;  // in `paired_`
-    float latency = 0;
-    int kind = 0;
-  };
   // Times are by a clock that runs only while messages are recorded.
   struct Connection {
     Micros asked = 0;                      // when the client's first message since `replied` came
@@ -64,34 +47,26 @@ class Pairing {
     float cycle = 0;                       // from the server's message before that exchange to its end
     float slowest = 0;                     // of the latest latencies that followed a pause
     float by_pauses = 0;                   // the evidence that its server waits for its client, in nats
-    std::map<int, HeldRequests> by_holds;  // for each kind of message of the client's
-    std::vector<Pending> pending;
     uint32_t unanswered = 0;    // the client's messages less the server's, since the last long pause
     uint32_t stretch = 0;       // as of its last message
     uint32_t place = kNoPlace;  // of the last exchange's reply, if it is in this span
-    uint16_t held_us = 0;       // the open request
-    uint8_t in_row = 0;         // messages of the client's, each of which followed the server's at once
     bool open = false;          // the client spoke last
     bool opening = false;       // and first, in the last exchange or the open one
     bool seen_opening = false;
     bool after_silence = false;  // the server kept silent in the long pause before `asked`
     bool timed = false;          // no gap in the records has come since `asked`
-    bool failed = false;         // it is counted in `failed_`
   };
 
   Connection& Find(const Channel& channel, const Message& message);
   static bool IsOver(const Connection& connection, Micros now);
-  void Ask(Connection& connection, const Message& request, uint16_t held_us);
+  void Ask(Connection& connection, const Message& request);
   Paired Reply(Connection& connection, const Message& reply);
-  Standing ByHolds(Connection& connection, Micros now);
   void ForgetOld();
 
   absl::flat_hash_map<uint64_t, Connection> connections_;  // by the peer's host and the client's port
   std::vector<Paired> paired_;                             // the span's replies so far
   Micros clock_ = 0;                                       // at the start of the span
   uint32_t stretch_ = 0;                                   // it counts the gaps in the records
-  uint32_t left_to_holds_ = 0;
-  uint32_t failed_ = 0;  // connections whose holds have spoken against them; it is halved each day
   SpanId goes_on_in_ = -1;
 };
 

@@ -1,6 +1,5 @@
 #include "engine/pairing/pairing.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -13,16 +12,11 @@ class Talk : public testing::Test {
  protected:
   Micros Between(Micros least, Micros most) { return std::uniform_int_distribution(least, most)(random_); }
 
-  // Returns when the server gets the message.
   Micros Client(Micros at) {
     Channel& channel = ChannelAt(at);
     channel.requests.push_back(MessageAt(at));
     if (std::exchange(opens_, false)) channel.requests.back().turn = TurnKind::kOpening;
-    return holds_ && random_() % 50 == 0 ? Hold(at) : at;
-  }
-  Micros Hold(Micros at) {
-    ChannelAt(at).trials.push_back({.at = MessageAt(at).at, .coin = {.marked = true, .held_us = 2500}});
-    return at + 2500;
+    return at;
   }
   Micros Server(Micros at, bool watched = true) {
     ChannelAt(at).replies.push_back(MessageAt(at));
@@ -36,7 +30,7 @@ class Talk : public testing::Test {
   }
 
   // Of the watched messages.
-  double ShareShown(Standing least = Standing::kAnswer) {
+  double ShareShown() {
     Pairing pairing;
     double watched = 0;
     double shown = 0;
@@ -46,18 +40,15 @@ class Talk : public testing::Test {
       const std::vector<Paired> paired = pairing.Add(channel, span);
       for (size_t i = 0; i < paired.size(); ++i) {
         watched += channel.replies[i].name;
-        shown += paired[i].standing >= least ? channel.replies[i].name : 0;
+        shown += paired[i].answer ? channel.replies[i].name : 0;
       }
     }
-    left_to_holds_ = pairing.left_to_holds();
     spans_.clear();
     return shown / watched;
   }
 
-  bool holds_ = true;
   uint16_t port_ = 1;
   bool opens_ = false;  // the client's next message is the first of a connection
-  uint32_t left_to_holds_ = 0;
 
  private:
   Channel& ChannelAt(Micros at) {
@@ -71,8 +62,7 @@ class Talk : public testing::Test {
   std::map<SpanId, Channel> spans_;
 };
 
-TEST_F(Talk, ANewConnectionsAnswerNeedsNoHolds) {
-  holds_ = false;
+TEST_F(Talk, ANewConnectionsAnswerIsShown) {
   Repeat([&](Micros now) {
     ++port_;
     opens_ = true;
@@ -82,60 +72,21 @@ TEST_F(Talk, ANewConnectionsAnswerNeedsNoHolds) {
 }
 
 TEST_F(Talk, APooledConnectionShowsTheAnswersAfterItsLongPauses) {
-  holds_ = false;
   const auto turn = [&](Micros now) {
     return Server(Client(now + Between(2000, 100'000)) + Between(1000, 20'000));
   };
   Repeat(turn);
   EXPECT_NEAR(ShareShown(), 0.4, 0.05) << "that many pauses outlast the cycle before them";
-  Repeat(turn);
-  EXPECT_GT(ShareShown(Standing::kLikely), 0.95);
 }
 
-TEST_F(Talk, AClosedLoopIsShownOnlyByHolds) {
-  for (const bool holds : {false, true}) {
-    holds_ = holds;
-    Repeat([&](Micros now) { return Server(Client(now + 100) + Between(10'000, 12'000)); });
-    EXPECT_NEAR(ShareShown(), holds ? 1 : 0, 0.1);
-    EXPECT_GT(left_to_holds_, 0) << "a proof needs more holds to last";
-  }
-}
-
-// As when nginx closes a connection after 1,000 requests. The budget seldom allows two holds on one.
-TEST_F(Talk, OneHoldShowsASteadyConnectionAndNoOther) {
-  for (const bool watch_held : {false, true}) {
-    int requests = 0;
-    Repeat([&](Micros now) {
-      const bool held = requests / 1000 % 2 == 0;
-      port_ = 1 + requests / 1000;
-      holds_ = false;
-      const Micros asked = held && requests % 1000 == 400 ? Hold(Client(now + 3000)) : Client(now + 3000);
-      ++requests;
-      const Micros stall = Between(0, 24) == 0 ? Between(3500, 7000) : 0;  // as on a crowded core
-      return Server(asked + Between(300, 500) + stall, held == watch_held);
-    });
-    EXPECT_NEAR(ShareShown(), watch_held ? 0.75 : 0, watch_held ? 0.25 : 0.002);
-  }
-}
-
-// On crowded cores many latencies stall by about a hold's length, so one hold tells little.
-TEST_F(Talk, KnownIssueASteadyClientThatIsCutOffShowsFewAnswersOnCrowdedCores) {
-  holds_ = false;
-  int requests = 0;
-  Repeat([&](Micros now) {
-    port_ = 1 + requests / 1000;
-    const Micros asked = requests++ % 2000 == 400 ? Hold(Client(now + 3000)) : Client(now + 3000);
-    return Server(asked + Between(300, 900) + (Between(0, 7) == 0 ? Between(0, 5000) : 0));
-  });
-  const double shown = ShareShown();
-  ASSERT_GT(shown, 0.01);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown, 0.3), "shown");
+TEST_F(Talk, NothingShowsAClosedLoop) {
+  Repeat([&](Micros now) { return Server(Client(now + 100) + Between(10'000, 12'000)); });
+  EXPECT_EQ(ShareShown(), 0);
 }
 
 TEST_F(Talk, ANewConnectionOnTheSamePortStartsAfresh) {
   Micros now = 1;
-  while (now < 10 * kSecond) now = Server(Client(now + 100) + Between(10'000, 11'000), false);
-  holds_ = false;
+  while (now < 10 * kSecond) now = Server(Client(now + Between(2000, 60'000)) + 300, false);
   opens_ = true;
   for (now = Server(Client(now + 100) + 10'000, false); now < 15 * kSecond;) {
     Client(now + 100);
@@ -221,83 +172,6 @@ TEST_F(PagesThenUpdates, NorDoTheyIfTheClientGoesBackToItsPages) {
   }
 }
 
-TEST_F(Talk, ALoopsHoldsShowNoSlowerPushBetweenItsRequests) {
-  Repeat([&](Micros now) {
-    if (Between(0, 4) > 0) return Server(Client(now + 100) + Between(300, 400), false);
-    Client(now + 100);
-    return Server(now + Between(8000, 40'000));
-  });
-  EXPECT_EQ(ShareShown(), 0);
-}
-
-TEST_F(Talk, ALoopThatSubscribesAtItsOwnPaceSoonLosesItsProof) {
-  for (const bool holds_go_on : {false, true}) {
-    Repeat([&](Micros now) {
-      holds_ = holds_go_on || now < 10 * kSecond;
-      if (now < 10 * kSecond) return Server(Client(now + 100) + Between(10'000, 11'000), false);
-      Client(now + 100);
-      return Server(now + Between(10'100, 11'100), now > (holds_go_on ? 13 : 32) * kSecond);
-    });
-    EXPECT_EQ(ShareShown(), 0) << holds_go_on;
-  }
-}
-
-TEST_F(Talk, ASubscriberDoesNotPassForALoopThatLooksLikeIt) {
-  for (; port_ < 10; ++port_)
-    Repeat([&](Micros now) { return Server(Client(now + 100) + Between(10'000, 11'000), false); });
-  Repeat([&](Micros now) {
-    Client(now + 100);
-    return Server(now + Between(10'100, 11'100));
-  });
-  EXPECT_LT(ShareShown(), 0.02);
-}
-
-// Each of the subscriber's sessions is too short for a bet of its own.
-class ShortSessions : public Talk {
- protected:
-  double ShareShownBeside(int loops, Micros period) {
-    for (int client = 0; client <= loops; ++client) {
-      int turns = 0;
-      Repeat([&](Micros now) {
-        port_ = 1 + 500 * client + turns++ / 30;
-        if (client > 0) return Server(Client(now + 100) + Between(10'000, 11'000), false);
-        Client(now + 100);
-        return Server(now + Between(period, period + 1000), turns % 30 != 1);
-      });
-    }
-    return ShareShown();
-  }
-};
-
-TEST_F(ShortSessions, BorrowNothingFromTheirLookalikes) {
-  for (const int loops : {6, 100}) {
-    for (const Micros period : {10'100, 15'000}) EXPECT_EQ(ShareShownBeside(loops, period), 0) << period;
-  }
-}
-
-TEST_F(Talk, NoneOfManyNoisySubscribersPassesByChance) {
-  for (port_ = 1; port_ < 1500; ++port_) {
-    for (Micros now = Server(kMillisecond * port_ * 20, false), turns = 0; turns < 400; ++turns) {
-      Client(now + 100);
-      now = Server(now + Between(6000, 12'000));
-    }
-  }
-  EXPECT_EQ(ShareShown(), 0);
-}
-
-TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {
-  for (const bool watch_loop : {false, true}) {
-    port_ = 1;
-    Repeat([&](Micros now) { return Server(Client(now + 100) + Between(4000, 4400), watch_loop); });
-    port_ = 2;
-    Repeat([&](Micros now) {
-      Client(now + 100);
-      return Server(now + Between(13'000, 13'500), !watch_loop);
-    });
-    EXPECT_NEAR(ShareShown(), watch_loop ? 1 : 0, 0.03);
-  }
-}
-
 // A mail client logs in, says QUIT and leaves, among many that log in and ask.
 TEST_F(Talk, NothingShowsTheOnlyExchangeAfterAHandshake) {
   Repeat([&](Micros now) {
@@ -307,8 +181,7 @@ TEST_F(Talk, NothingShowsTheOnlyExchangeAfterAHandshake) {
     Server(Client(greeted + 100) + Between(10'000, 11'000));
     return now + 2000;
   });
-  EXPECT_EQ(ShareShown(Standing::kLikely), 0);
-  EXPECT_EQ(left_to_holds_, 0) << "no hold could show it, so none is wanted";
+  EXPECT_EQ(ShareShown(), 0);
 }
 
 }  // namespace
