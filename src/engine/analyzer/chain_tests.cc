@@ -58,10 +58,13 @@ class ChainTests::Climb {
 
   void CountCalls(const std::map<LinkedCalls::Pair, LinkedCalls::Link>& links) {
     for (const auto& [pair, link] : links) {
-      if (link.calls == 0 || pair.first == pair.second) continue;
-      pb::Evidence::Links& counts = bets_[{pair.first, {pair.second}}].links;
-      counts.set_calls(link.calls);
-      counts.set_ignored(link.ignored);
+      for (const ServiceId caller : link.callers) {
+        if (link.calls == 0 || caller == pair.second) continue;
+        pb::Evidence::Links& counts = bets_[{caller, {pair.second}}].links;
+        counts.set_calls(link.calls);
+        // One service's share of a process's calls is unknown.
+        if (link.callers.size() == 1) counts.set_ignored(link.ignored);
+      }
     }
   }
 
@@ -158,7 +161,7 @@ void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, c
 
 // Most calls go to services that call nothing.
 bool ChainTests::AwaitsRelays(const Step& step, HostId host) const {
-  const LinkedCalls::Link& link = calls_.links().at({step.caller, step.callee});
+  const LinkedCalls::Link& link = calls_.links().at({step.process, step.callee});
   const auto relay = last_relays_.find(step.callee);
   return link.handed || std::ranges::count(link.servers, host) > 0 || span_ - link.first_seen < kYouthOfLink ||
          (relay != last_relays_.end() && span_ - relay->second < kLifeOfRelays);
@@ -168,8 +171,9 @@ void ChainTests::AddWishes(const pb::Briefing& briefing, pb::Wishes& wishes) con
   const absl::flat_hash_set<ClaimKey> open(briefing.open_steps().begin(), briefing.open_steps().end());
   std::set<ServiceId> handing;  // services whose answers need the coins of their own calls
   const auto is_wanted = [&](const LinkedCalls::Pair& pair, const LinkedCalls::Link& link) {
-    return open.contains(ClaimOf(pair.first, ClaimKind::kDepends, pair.second)) ||
-           span_ < link.wants_marks_until || handing.contains(pair.first);
+    return span_ < link.wants_marks_until || std::ranges::any_of(link.callers, [&, callee = pair.second](ServiceId caller) {
+      return open.contains(ClaimOf(caller, ClaimKind::kDepends, callee)) || handing.contains(caller);
+    });
   };
   for (bool more = true; std::exchange(more, false);) {
     for (const auto& [pair, link] : calls_.links())

@@ -52,7 +52,7 @@ class LinkedCalls::Join {
   std::vector<Step> Run() && {
     std::vector<const CallTrace*> rows;
     for (const CallTrace& row : span_.traces) {
-      if (FollowedService(row.owner) != kNoService && row.answered != CallTrace::kNever) rows.push_back(&row);
+      if (IsFollowed(row.owner) && row.answered != CallTrace::kNever) rows.push_back(&row);
     }
     // A request that is served over a Unix socket is answered before its client's is, and so judged first.
     const auto request_of = [](const CallTrace* row) {
@@ -74,33 +74,41 @@ class LinkedCalls::Join {
   }
 
  private:
-  ServiceId ServiceOf(uint32_t owner) const {
-    if (owner >= span_.owners.size() || span_.owners[owner].services.size() != 1) return kNoService;
-    const ServiceId service = span_.owners[owner].services.front();
-    return catalog_.WhyUnvouched(service).empty() ? service : kNoService;
+  // The first of the owner's services, if the catalog vouches for all of them.
+  ServiceId ProcessOf(uint32_t owner) const {
+    if (owner >= span_.owners.size()) return kNoService;
+    const std::vector<ServiceId>& services = span_.owners[owner].services;
+    const auto is_vouched = [&](ServiceId service) { return catalog_.WhyUnvouched(service).empty(); };
+    return !services.empty() && std::ranges::all_of(services, is_vouched) ? services.front() : kNoService;
   }
 
-  ServiceId FollowedService(uint32_t owner) const {
-    return owner < span_.owners.size() && span_.owners[owner].followed_until > 0 ? ServiceOf(owner) : kNoService;
+  ServiceId OnlyServiceOf(uint32_t owner) const {
+    const ServiceId first = ProcessOf(owner);
+    return first != kNoService && span_.owners[owner].services.size() == 1 ? first : kNoService;
+  }
+
+  bool IsFollowed(uint32_t owner) const {
+    return ProcessOf(owner) != kNoService && span_.owners[owner].followed_until > 0;
   }
 
   // Datagrams' names are often alike, so one counts only if no other owner has it.
   void Index(const Channel& channel) {
-    const ServiceId caller = FollowedService(channel.owner);
-    if (caller == kNoService && !channel.udp) return;
+    const bool followed = IsFollowed(channel.owner);
+    if (!followed && !channel.udp) return;
     for (const Message& reply : channel.replies)
       AddUnique(channel.inbound ? answers_ : replies_, reply.name, {&channel, &reply});
     if (channel.udp && !channel.inbound && channel.recorded_until < kWholeSpan) thinned_.insert(channel.service);
-    if (caller == kNoService) return;
+    if (!followed) return;
+    const ServiceId process = ProcessOf(channel.owner);
     const Offset until = std::min(span_.owners[channel.owner].followed_until, channel.recorded_until);
     const auto count = static_cast<float>(std::ranges::lower_bound(channel.replies, until, {}, &Message::at) -
                                           channel.replies.begin());
     if (channel.inbound) {
-      host_.work_[caller] -= kDeliveriesForEachRequest * count;
+      host_.work_[process] -= kDeliveriesForEachRequest * count;
       return FindContinued(channel);
     }
-    Link& link = host_.LinkOf({caller, channel.service}, span_.span);
-    counts_[{caller, channel.service}].calls += count;
+    Link& link = host_.LinkOf({process, channel.service}, span_.span);
+    counts_[{process, channel.service}].calls += count;
     const double share = static_cast<double>(until) / kWholeSpan;
     if (share > 0 && std::abs(share - link.followed) > share / 5) link.followed = share;
     double requests = 0;
@@ -124,11 +132,11 @@ class LinkedCalls::Join {
   }
 
   // Near the end of the records a held reply would be missed, so the coin would choose the trials.
-  bool AttachCoin(ServiceId caller, LinkedCall& call) const {
+  bool AttachCoin(LinkedCall& call) const {
     CallTrace& row = call.row;
     Offset until = span_.owners[row.owner].followed_until;
     if (row.call == Carrier::kUnix) {
-      call.callee = ServiceOf(row.unix_server);
+      call.callee = OnlyServiceOf(row.unix_server);
       call.handed = true;
     } else {
       const Place place = Lookup(replies_, row.reply);
@@ -137,7 +145,7 @@ class LinkedCalls::Join {
       row.replied = place.message->at;
       until = std::min(until, place.channel->recorded_until);
       if (!thinned_.contains(call.callee)) call.coin = Lookup(coins_, {call.callee, row.reply});
-      call.handed = call.callee == caller && !call.coin.flipped() &&
+      call.handed = std::ranges::count(span_.owners[row.owner].services, call.callee) > 0 && !call.coin.flipped() &&
                     place.channel->peers[place.message->peer].host == span_.host;
     }
     if (call.handed) {
@@ -151,22 +159,24 @@ class LinkedCalls::Join {
 
   // What all of the request's steps have in common, if its end is in the records.
   std::optional<Step> EndOf(const CallTrace& row) const {
-    Step step{.answer = {row.request, row.answer}, .caller = ServiceOf(row.owner)};
+    Step step{.answer = {row.request, row.answer}, .process = ProcessOf(row.owner), .caller = OnlyServiceOf(row.owner)};
     if (row.answered >= span_.owners[row.owner].followed_until) return std::nullopt;
     if (row.request == Carrier::kUnix) step.client = span_.host;
-    if (row.request == Carrier::kDelivery && Lookup(host_.work_, step.caller) <= 0) return std::nullopt;
-    if (row.request != Carrier::kNetwork) return step;
+    if (row.request == Carrier::kDelivery && Lookup(host_.work_, step.process) <= 0) return std::nullopt;
+    if (row.request != Carrier::kNetwork) return step.caller != kNoService ? std::optional(step) : std::nullopt;
     const Place place = Lookup(answers_, row.answer);
     if (place.channel == nullptr || place.channel->owner != row.owner || row.answer == kNameOfGoodbye)
       return std::nullopt;
+    step.caller = place.channel->service;
+    if (!catalog_.WhyUnvouched(step.caller).empty()) return std::nullopt;
     step.answers = step.shown = !place.message->unshown;
     const HostId client = place.channel->peers[place.message->peer].host;
     if (!place.channel->udp && client != kNoHost && !catalog_.ServicesOn(client).empty()) step.client = client;
     return step;
   }
 
-  void Count(ServiceId caller, const LinkedCall& call) {
-    LinkCounts& counts = counts_[{caller, call.callee}];
+  void Count(ServiceId process, const LinkedCall& call) {
+    LinkCounts& counts = counts_[{process, call.callee}];
     counts.calls += call.row.call == Carrier::kUnix ? 1 : 0;
     ++counts.rows;
     counts.closed += call.row.closed ? 1 : 0;
@@ -176,17 +186,17 @@ class LinkedCalls::Join {
 
   void AddRequest(std::span<const CallTrace* const> rows) {
     const CallTrace& any = *rows.front();
-    const ServiceId caller = ServiceOf(any.owner);
-    if (any.request == Carrier::kDelivery) ++host_.work_[caller];
+    const ServiceId process = ProcessOf(any.owner);
+    if (any.request == Carrier::kDelivery) ++host_.work_[process];
     const size_t first = judged_.size();
     for (const CallTrace* row : rows) {
       LinkedCall call{.row = *row};
-      if (!AttachCoin(caller, call)) call = {.row = *row, .habit = &unnamed_};
+      if (!AttachCoin(call)) call = {.row = *row, .habit = &unnamed_};
       if (call.callee != kNoService) {
-        Link& link = host_.LinkOf({caller, call.callee}, span_.span);
+        Link& link = host_.LinkOf({process, call.callee}, span_.span);
         link.handed |= call.handed;
         call.habit = &link.habit;
-        Count(caller, call);
+        Count(process, call);
       }
       judged_.push_back(call);
     }
@@ -201,7 +211,8 @@ class LinkedCalls::Join {
   }
 
   void AddStep(Step step, const LinkedCall& call) {
-    Link& link = host_.links_.at({step.caller, call.callee});
+    Link& link = host_.links_.at({step.process, call.callee});
+    InsertOnce(step.caller, link.callers);
     if (call.wants_marks) link.wants_marks_until = span_.span + kLifeOfWish;
     if (call.row.witness == Witness::kIgnored && call.row.request == Carrier::kNetwork &&
         !continued_.contains(call.row.answer))

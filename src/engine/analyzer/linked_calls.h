@@ -13,7 +13,7 @@ namespace ripplemap {
 // the habits of the host's services.
 class LinkedCalls {
  public:
-  // A caller and a callee.
+  // A process, by the first of its services, and a callee.
   using Pair = std::pair<ServiceId, ServiceId>;
   // The name of a message. Those over Unix sockets have names of their own.
   using Name = std::pair<Carrier, uint32_t>;
@@ -22,7 +22,8 @@ class LinkedCalls {
   struct Step {
     Name reply;
     Name answer;
-    ServiceId caller = kNoService;
+    ServiceId process = kNoService;
+    ServiceId caller = kNoService;  // the one of its services whose request it was
     ServiceId callee = kNoService;
     HostId client = kNoHost;  // that got the answer, if it may have a step of its own
     StepBet bet;
@@ -33,6 +34,7 @@ class LinkedCalls {
   };
   struct Link {
     Habit habit;
+    std::vector<ServiceId> callers;  // in rising order
     SpanId first_seen = 0;
     SpanId last_seen = 0;
     bool handed = false;  // its replies have no coins, so holds on the callee's own calls test it

@@ -14,8 +14,15 @@ namespace {
 constexpr double kLostAt = -6;
 constexpr size_t kMostChains = 64;  // from one origin
 constexpr uint64_t kPromptToOpen = 3;
-// An older test gets marks only while it is on course to end within a day. A lost one begins again at this age.
+// A test takes about this many prompt ways, with one in 50 held at each step.
+constexpr double kWaysToProve = 600;
+// Marks on a busy call are mostly wasted on a rare chain. So one that would take longer than this gets none
+// until it has had half of those ways.
+constexpr Micros kQuickTest = kHour;
+// An older test that has had ample ways gets marks only while it is on course to end within a day. A lost one
+// begins again at this age.
 constexpr Micros kYouthOfTest = 2 * kHour;
+constexpr uint64_t kAmpleWays = 3000;
 constexpr Micros kHalfLifeOfCounts = kHour;
 
 // Real runtimes' links join up to one call in 20 to the wrong request.
@@ -45,9 +52,7 @@ const Steps::Step& Steps::Chain::Weakest() const {
   return *std::ranges::min_element(steps, {}, &Step::statistic);
 }
 
-bool Steps::Chain::HasBets() const {
-  return std::ranges::any_of(steps, [](const Step& step) { return !step.tally.empty(); });
-}
+bool Steps::Chain::HasBets() const { return std::ranges::any_of(steps, &Step::HasBets); }
 
 void Steps::Add(const pb::Evidence& evidence, SpanId span) {
   Origin& origin = origins_[ToOf(evidence.claim())];
@@ -140,12 +145,20 @@ std::optional<pb::TestRecord::Part> Steps::Nearest(ServiceId origin) const {
 void Steps::AddNeeds(ServiceId top, double threshold, Micros now, Needs& needs) const {
   for (const auto& [id, origin] : origins_) {
     for (const auto& [through, chain] : origin.chains) {
-      const Micros age = now - chain.began;
-      const double on_course = age < kYouthOfTest ? kLostAt : threshold * static_cast<double>(age) / kDay;
-      if (chain.prompt < kPromptToOpen || chain.Weakest().statistic < on_course) continue;
+      const auto age = static_cast<double>(now - chain.began);
+      const auto ways = static_cast<double>(chain.prompt);
+      const bool is_young = age < kYouthOfTest || chain.prompt < kAmpleWays;
+      if (chain.prompt < kPromptToOpen || ways < kWaysToProve * age / kDay ||
+          chain.Weakest().statistic < (is_young ? kLostAt : threshold * age / kDay))
+        continue;
+      const bool is_due = ways >= kWaysToProve * std::min(age / kQuickTest, 0.5);
+      // While some step can't be held at all, marks on the others are wasted.
+      const bool is_blocked = ways >= kWaysToProve / 4 && !std::ranges::all_of(chain.steps, &Step::HasBets);
       for (size_t i = 0; i < chain.steps.size(); ++i) {
+        const Step& step = chain.steps[i];
         std::set<ServiceId>& callees = needs[i < through.size() ? through[i] : top];
-        if (chain.steps[i].statistic < threshold) callees.insert(i == 0 ? id : through[i - 1]);
+        if (is_due && step.statistic < threshold && !(is_blocked && step.HasBets()))
+          callees.insert(i == 0 ? id : through[i - 1]);
       }
     }
   }

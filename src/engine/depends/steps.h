@@ -63,6 +63,7 @@ class Steps {
     double statistic = 0;
 
     void Add(const pb::Tally& more);
+    bool HasBets() const { return !tally.empty(); }
     pb::TestRecord::Part Stored() const;
     void serialize(auto& archive) { archive(tally, statistic); }
   };

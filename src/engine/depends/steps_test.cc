@@ -116,9 +116,14 @@ TEST(Steps, LinksOpenATestWhoseUnfinishedStepsGetMarks) {
   steps.Add(Links(kBelow, 5, 0, kCallee), 0);
   EXPECT_EQ(NeedsOf(steps, 0), (Steps::Needs{{0, {kCallee}}, {kCallee, {kBelow}}}));
   EXPECT_EQ(steps.Review(0, kDay), 0);
-  steps.Add(BetsOn(TallyOf(6, 0, 90), {{}}), 0);
-  EXPECT_EQ(NeedsOf(steps, kHour), (Steps::Needs{{0, {kCallee}}, {kCallee, {}}}));
-  EXPECT_TRUE(NeedsOf(steps, 3 * kHour).empty());
+  EXPECT_EQ(NeedsOf(steps, 5 * kMinute), (Steps::Needs{{0, {}}, {kCallee, {}}})) << "it is too rare so far";
+  EXPECT_TRUE(NeedsOf(steps, kHour).empty());
+  steps.Add(Links(kBelow, 5000, 0, kCallee), 0);
+  steps.Add(BetsOn(TallyOf(1, 0, 15), {{}}), 0);
+  EXPECT_EQ(NeedsOf(steps, kHour), (Steps::Needs{{0, {kCallee}}, {kCallee, {}}})) << "a step has had no trial";
+  steps.Add(BetsOn({}, {TallyOf(6, 0, 90)}), 0);
+  EXPECT_EQ(NeedsOf(steps, kHour), (Steps::Needs{{0, {}}, {kCallee, {kBelow}}}));
+  EXPECT_TRUE(NeedsOf(steps, 12 * kHour).empty());
   steps.Settle(kBelow);
   steps.Add(Links(kBelow, 5, 0, kCallee), 0);
   EXPECT_TRUE(NeedsOf(steps, 0).empty());

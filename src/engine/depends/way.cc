@@ -37,10 +37,11 @@ std::vector<Way> UnpackWays(const pb::Relay::Ways& packed, size_t service_count)
   std::vector<Way> ways;
   auto cell = packed.bets().begin();
   for (int i = 0; i < packed.answers_size(); ++i) {
-    Way& way = ways.emplace_back(Way{.chain = chain,
-                                     .slow = packed.flaws(i) >> 1,
-                                     .linked = packed.flaws(i) % 2 == 0,
-                                     .answer = packed.answers(i)});
+    Way& way = ways.emplace_back();
+    way.chain = chain;
+    way.slow = packed.flaws(i) >> 1;
+    way.linked = packed.flaws(i) % 2 == 0;
+    way.answer = packed.answers(i);
     if (way.slow >> chain.size() != 0) return {};
     while (way.bets.size() < chain.size()) {
       const Tally::Entry entry{*cell++};

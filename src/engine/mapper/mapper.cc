@@ -344,7 +344,7 @@ RoundResult Mapper::Decide(Micros now) {
                              .now = now},
                             result.tests);
   for (auto& [key, proof] : state.dependencies.TakeProofsOfWaits())
-    state.ledger.AddProofOfWait(key, std::move(proof), now);
+    state.ledger.AddProofOfWait(key, std::move(proof), now, state.claims);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.rates_due =

@@ -1,1 +1,1 @@
-ripple_library(engine_pairing DEPS engine_span budget absl::flat_hash_map)
+ripple_library(engine_pairing DEPS engine_span absl::flat_hash_map)

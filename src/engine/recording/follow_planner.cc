@@ -88,12 +88,12 @@ void FollowPlanner::Forget() {
   }
 }
 
-// No claim is tested for an owner that several services share.
 uint32_t FollowPlanner::PeriodOf(const Identity& owner, const Known& known,
                                  const std::set<ServiceId>& tested) const {
-  if (owner.first.size() != 1) return 0;
+  if (owner.first.empty()) return 0;
+  const auto is_tested = [&](ServiceId service) { return tested.contains(service); };
   const auto is_young = [this](const auto& callee) { return now_ - callee.second.first < kYouthOfCall; };
-  if (tested.contains(owner.first.front()) || std::ranges::any_of(known.callees, is_young)) return 1;
+  if (std::ranges::any_of(owner.first, is_tested) || std::ranges::any_of(known.callees, is_young)) return 1;
   return known.callees.empty() ? 0 : kSpansForEachLook;
 }
 
