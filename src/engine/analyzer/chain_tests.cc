@@ -171,7 +171,7 @@ void ChainTests::AddWishes(const pb::Briefing& briefing, pb::Wishes& wishes) con
   const absl::flat_hash_set<ClaimKey> open(briefing.open_steps().begin(), briefing.open_steps().end());
   std::set<ServiceId> handing;  // services whose answers need the coins of their own calls
   const auto is_wanted = [&](const LinkedCalls::Pair& pair, const LinkedCalls::Link& link) {
-    return span_ < link.wants_marks_until || std::ranges::any_of(link.callers, [&, callee = pair.second](ServiceId caller) {
+    return link.WantsMarks() || std::ranges::any_of(link.callers, [&, callee = pair.second](ServiceId caller) {
       return open.contains(ClaimOf(caller, ClaimKind::kDepends, callee)) || handing.contains(caller);
     });
   };

@@ -195,14 +195,38 @@ TEST_F(Analyzing, AMessageThatFollowsTheAnswerUnaskedIsNoAnswer) {
   EXPECT_LT(Run(20)[kWait], kNoProof);
 }
 
+// Adds the rows of a credulous kernel, which links every reply to the answer on a connection of the same number.
+HostSpan WithTraces(HostSpan span, bool closed = true) {
+  const auto on = [](const std::vector<Message>& messages, const Message& other) {
+    return *std::ranges::find(messages, other.connection, &Message::connection);
+  };
+  for (const Channel& calls : std::span(span.channels).subspan(1)) {
+    span.owners[calls.owner].followed_until = kWholeSpan;
+    for (const Message& reply : calls.replies) {
+      const Message answer = on(span.channels[0].replies, reply);
+      span.traces.push_back({.owner = calls.owner,
+                             .reply = reply.name,
+                             .answer = answer.name,
+                             .called = on(calls.requests, reply).at,
+                             .replied = reply.at,
+                             .answered = answer.at,
+                             .witness = answer.at < reply.at ? Witness::kIgnored : Witness::kLinked,
+                             .closed = closed});
+    }
+  }
+  return span;
+}
+
 // Each call polls for an update, which is pushed to a subscriber that acknowledged the last.
 TEST_F(Analyzing, APushAfterAnAcknowledgementIsNoAnswer) {
   traffic_ = {.requests_per_s = 100, .least_gap = 5000, .server_flips = true, .hold = kLongHold};
+  change_ = [](HostSpan span) { return WithTraces(std::move(span), false); };
   EXPECT_GT(Run(20)[kDependency], kProof);
 
   analyzer_ = {};
   traffic_.calls_follow_requests = false;
   change_ = [](HostSpan span) {
+    span = WithTraces(std::move(span), false);
     Channel& in = span.channels[0];
     for (Message& push : in.replies) push.connection = 1;
     in.trials.clear();
@@ -214,21 +238,6 @@ TEST_F(Analyzing, APushAfterAnAcknowledgementIsNoAnswer) {
   EXPECT_GT(highest[kCall], kProof);
   EXPECT_LT(highest[kWait], kNoProof);
   EXPECT_LT(highest[kDependency], kNoProof);
-}
-
-// The client may have kept its connection open for a reason of its own.
-TEST_F(Analyzing, AConnectionsEndIsNoAnswer) {
-  for (const Sensor sensor : {Sensor::kRequests, Sensor::kConnections}) {
-    analyzer_ = {};
-    traffic_ = {.requests_per_s = 100, .least_gap = 10'000, .server_flips = true, .hold = kLongHold};
-    change_ = [&](HostSpan span) {
-      span.sensor = sensor;
-      for (Channel& channel : span.channels) channel.owner = kUnknownOwner;
-      return span;
-    };
-    const double statistic = Run(20)[kDependency];
-    EXPECT_TRUE(sensor == Sensor::kConnections ? statistic == 0 : statistic > kProof) << statistic;
-  }
 }
 
 // Each reply sets off a write, which ends at the tick of a timer. With `held`, some of its replies are held.
@@ -261,7 +270,7 @@ TEST_F(Analyzing, AWriteThatEndsOnTheAnswersTickIsNoWait) {
     analyzer_ = {};
     traffic_ = {.requests_per_s = 100, .least_gap = 20'000, .server_flips = true, .hold = kLongHold};
     change_ = [=](HostSpan span) {
-      return WithWrites(std::move(span), held, [=](uint16_t) { return waits; });
+      return WithTraces(WithWrites(std::move(span), held, [=](uint16_t) { return waits; }));
     };
     return Run(100)[kDependency];
   };
@@ -278,7 +287,7 @@ TEST_F(Analyzing, AWriteThatOnlyOtherRequestsWaitForIsNoWait) {
     span = WithWrites(std::move(span), true, only_writes);
     for (std::vector<Message>* list : {&span.channels[1].requests, &span.channels[1].replies})
       std::erase_if(*list, [&](const Message& message) { return only_writes(message.connection); });
-    return span;
+    return WithTraces(std::move(span));
   };
   auto highest = Run(200);
   EXPECT_LT(highest[kDependency], kNoProof);

@@ -14,8 +14,7 @@ namespace {
 
 constexpr SpanId kLifeOfLink = kDay / kSpanLength;
 constexpr SpanId kSpansToFadeMarks = 6 * kHour / kSpanLength;
-constexpr SpanId kLifeOfWish = kMinute / kSpanLength;
-constexpr double kWeightOfSpan = 0.1;
+constexpr float kWeightOfSpan = 0.1;
 constexpr size_t kMostCallsOfRequest = 256;
 // A loop in the background of a server looks like a consumer's, but that server's answers don't wait for it.
 constexpr float kDeliveriesForEachRequest = 10;
@@ -68,6 +67,8 @@ class LinkedCalls::Join {
       Link& link = host_.links_.at(pair);
       link.habit.Add(counts);
       link.calls = static_cast<uint32_t>(counts.calls);
+      link.lately = (link.lately + counts.calls) * (1 - kWeightOfSpan);
+      link.untried *= 1 - kWeightOfSpan;
     }
     std::ranges::stable_sort(steps_, {}, &Step::reply);
     return std::move(steps_);
@@ -116,7 +117,7 @@ class LinkedCalls::Join {
       requests += peer.requests;
       InsertOnce(peer.host, link.servers);
     }
-    link.per_s = std::lerp(link.per_s, requests * kSecond / kSpanLength, link.per_s == 0 ? 1 : kWeightOfSpan);
+    link.per_s = std::lerp(link.per_s, requests * kSecond / kSpanLength, link.per_s == 0 ? 1 : double{kWeightOfSpan});
   }
 
   // Headers can leave early, while the rest of the answer waits.
@@ -213,7 +214,7 @@ class LinkedCalls::Join {
   void AddStep(Step step, const LinkedCall& call) {
     Link& link = host_.links_.at({step.process, call.callee});
     InsertOnce(step.caller, link.callers);
-    if (call.wants_marks) link.wants_marks_until = span_.span + kLifeOfWish;
+    link.untried += call.wants_marks ? 1 : 0;
     if (call.row.witness == Witness::kIgnored && call.row.request == Carrier::kNetwork &&
         !continued_.contains(call.row.answer))
       ++link.ignored;

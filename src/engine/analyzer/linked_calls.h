@@ -38,13 +38,18 @@ class LinkedCalls {
     SpanId first_seen = 0;
     SpanId last_seen = 0;
     bool handed = false;  // its replies have no coins, so holds on the callee's own calls test it
-    SpanId wants_marks_until = 0;  // whether or not the mapper has an open step here
     double per_s = 0;
     std::vector<HostId> servers;  // in rising order
     double followed = 1;          // the share of a span, lately
     // In the last span, while the caller was followed.
     uint32_t calls = 0;
     uint32_t ignored = 0;
+    // The same calls, and those of them whose kinds must be tried. These two fade.
+    float lately = 0;
+    float untried = 0;
+
+    // Whether or not the mapper has an open step here. A rare kind would get too few of them.
+    bool WantsMarks() const { return untried > lately / 20; }
   };
 
   // Give it the spans in order, after ShownAnswers has marked them. The result is by rising `reply`.
