@@ -24,6 +24,11 @@ Mesh WithSensor(Mesh mesh, ripplemap::Sensor sensor) {
   return mesh;
 }
 
+Mesh WithRuntime(Mesh mesh, Runtime runtime) {
+  for (Service& service : mesh.services) service.runtime = runtime;
+  return mesh;
+}
+
 const pb::Edge* Find(const Outcome& outcome, const std::string& claim) {
   const auto found =
       std::ranges::find(outcome.map.edges(), claim, [](const auto& edge) { return Describe(edge); });
@@ -48,11 +53,10 @@ INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
 
 class DeceptiveAnywhere : public testing::TestWithParam<const char*> {};
 
-// Some scenes need uneven round trips.
+// An event loop's links mislead, and some scenes need uneven round trips.
 TEST_P(DeceptiveAnywhere, GivesNoFalseClaim) {
   const Mesh mesh = Load(std::string("meshes/pulse-") + GetParam() + ".json");
-  EXPECT_THAT(MapInShards(WithSensor(mesh, ripplemap::Sensor::kRequests), 30 * kMinute).Edges("depends"),
-              Not(IsEmpty()));
+  EXPECT_THAT(MapInShards(WithRuntime(mesh, Runtime::kTasks), 30 * kMinute).Edges("depends"), Not(IsEmpty()));
   EXPECT_THAT(MapInShards(mesh, 30 * kMinute, {.physics = {.cloud = true}}).Edges("depends"), Not(IsEmpty()));
 }
 
@@ -95,14 +99,13 @@ Mesh LoopWithHandshake(uint32_t turns) {
   return mesh;
 }
 
-// No connection lasts long enough to show that its second message is a request.
-TEST(Depends, IsOnlyRemarkedOnWhereClientsShakeHandsBeforeEachRequest) {
+// No connection lasts long enough for a pause to show that its second message is a request.
+TEST(Depends, IsProvedWithItsWaitWhereClientsShakeHandsBeforeEachRequest) {
   for (const bool placebo : {false, true}) {
     const Outcome outcome = MapInShards(LoopWithHandshake(1), 5 * kMinute, {.placebo = placebo});
-    EXPECT_THAT(outcome.Edges("depends"), IsEmpty());
-    EXPECT_TRUE(std::ranges::none_of(outcome.map.edges(), &pb::Edge::has_waits));
-    EXPECT_EQ(std::ranges::count_if(outcome.map.edges(), &pb::Edge::delays_unshown_messages),
-              placebo ? 0 : 1);
+    EXPECT_EQ(outcome.Edges("depends").size(), placebo ? 0 : 1);
+    EXPECT_EQ(std::ranges::count_if(outcome.map.edges(), &pb::Edge::has_waits), placebo ? 0 : 1);
+    EXPECT_EQ(outcome.map.traces_size(), placebo ? 1 : 0);
   }
 }
 
@@ -113,7 +116,6 @@ TEST(Depends, IsProvedBehindAHandshakeOnConnectionsThatAreKept) {
     const Outcome outcome = MapInShards(mesh, 5 * kMinute, {.seed = seed});
     EXPECT_THAT(outcome.Edges("depends"), Not(IsEmpty())) << seed;
     EXPECT_TRUE(std::ranges::any_of(outcome.map.edges(), &pb::Edge::has_waits)) << seed;
-    EXPECT_TRUE(std::ranges::none_of(outcome.map.edges(), &pb::Edge::delays_unshown_messages)) << seed;
   }
 }
 

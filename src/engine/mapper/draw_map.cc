@@ -273,7 +273,6 @@ void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb
     host.ForEachFlow(Side::kCalls, ToOf(key), [&](const FlowKey& flow_key, const HostTraffic::Flow& flow) {
       if (flow_key.caller() == FromOf(key)) {
         calls.Add(flow.requests, until);
-        if (flow.delays_unshown_messages) edge.set_delays_unshown_messages(true);
       } else if (flow_key.CouldBeFrom(FromOf(key))) {
         calls.AddPossible(flow.requests);
       }
@@ -317,8 +316,6 @@ void ListClaims(const MapSources& sources, const Claims& claims, ServiceId servi
     AddRates(sources, key, requests_per_s, edge);
     if (const Claim* wait = sources.claims.Published(WithKind(key, ClaimKind::kWaits)))
       AddWaits(wait->edge(), edge);
-    if (edge.has_waits() || sources.dependencies.claims().Published(WithKind(key, ClaimKind::kDepends)))
-      edge.clear_delays_unshown_messages();
   }
 }
 

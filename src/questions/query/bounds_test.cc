@@ -192,13 +192,5 @@ TEST(Bounds, AQueueMakesTheMeasuredIntervalTheCeiling) {
   EXPECT_EQ(EntryPointsOf(map, 10), "Entry points hit: shop (5 to 60 ms slower, measured).");
 }
 
-TEST(Bounds, MessagesThatAreNotShownToBeAnswersGiveAnInferredRowWithItsReason) {
-  pb::Map map;
-  AddEdge(map, "shop", "store").set_delays_unshown_messages(true);
-  const pb::BlastRadius::Hit row = FindBlastRadius(GraphOf(map), "store").affected(0);
-  EXPECT_EQ(row.basis(), "inferred");
-  EXPECT_THAT(row.reason(), testing::HasSubstr("shop's messages to its clients wait for store"));
-}
-
 }  // namespace
 }  // namespace ripplemap::query

@@ -328,7 +328,6 @@ void Graph::AddCalls(ServiceId to, std::vector<size_t>& places) {
     callers.push_back({arc.other, standing, arc.edge});
     rates.emplace_back(RateOf(*arc.edge, *map_), arc.edge->few_calls(),
                        arc.edge->has_calls_range() ? &arc.edge->calls_range() : nullptr);
-    callers.back().delays_unshown = arc.edge->delays_unshown_messages();
     callers.back().stale = arc.edge->stale() || arc.edge->waits().stale();
   }
   for (const Channel* channel : nodes_[to].unexplained) {

@@ -56,14 +56,12 @@ struct Call {
   bool no_delay = false;  // links or a test have ruled out that the caller waits
   bool implied = false;   // a longer `depends` edge can only have come through it
   bool traced = false;    // the kernels' links lead from the callee's replies to the caller's answers
-  // Its replies delay the caller's messages to its clients, which are not shown to be answers.
-  bool delays_unshown = false;
   bool stale = false;
   bool stopped = false;
   StepRates rates;
 
   bool measured() const { return standing == Standing::kWaits || depends != nullptr; }
-  bool waits() const { return measured() || implied || traced || delays_unshown; }
+  bool waits() const { return measured() || implied || traced; }
 };
 
 // One end's view of a bound on a pair's gain.

@@ -1,7 +1,5 @@
 #include "questions/query/spread.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "questions/query/call_path.h"
@@ -142,11 +140,6 @@ void Spread::Describe(ServiceId id, pb::BlastRadius::Hit& hit) const {
   hit.set_entry_point(graph_.IsEntryPoint(id));
   DescribePath(id, route, hit);
   if (basis == Basis::kInferred && tie.direct != nullptr && tie.direct->traced) hit.set_traced(true);
-  if (basis == Basis::kInferred && route.step->delays_unshown) {
-    hit.set_reason(fmt::format("{}'s messages to its clients wait for {}, but are not shown to be answers",
-                               graph_.name(towards_callers() ? id : route.previous),
-                               graph_.name(towards_callers() ? route.previous : id)));
-  }
   if (tie.direct != nullptr && route.steps == 1) hit.set_experiment(ExperimentOf(*tie.direct));
   if (const pb::Edge* depends = tie.direct != nullptr ? tie.direct->depends : nullptr) {
     if (!depends->has_why_no_gain()) hit.set_gain(depends->gain());

@@ -128,7 +128,6 @@ std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
   spread.Describe(from, hit);
   if (hit.traced())
     return " A wait is traced: the kernels' links lead from the one's replies to the other's answers. That is no claim.";
-  if (hit.has_reason()) return fmt::format(" A wait is inferred, which is no claim: {}.", hit.reason());
   if (spread.BasisOf(from) == Basis::kInferred)
     return " A wait is inferred from other measured waits and the rates of the calls, which is no claim.";
   if (spread.BasisOf(from) != Basis::kNoDelay) return "";

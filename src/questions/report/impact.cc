@@ -111,10 +111,6 @@ Table ShortTable(std::string title, std::string subject, const Hits& hits, size_
     table.rows.push_back(std::move(row));
   }
   NoteCut(total, table);
-  for (const Hit& hit : hits) {
-    if (hit.has_reason())
-      table.notes.push_back(fmt::format("{} is only inferred: {}.", hit.service(), hit.reason()));
-  }
   return table;
 }
 

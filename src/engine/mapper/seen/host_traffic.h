@@ -53,7 +53,6 @@ class HostTraffic {
     float lately = 0;  // its requests in about the 15 minutes before its last
     Rate requests;
     Average holds;
-    bool delays_unshown_messages = false;  // as in pb::Edge. It is not saved
     uint32_t untried_spans = 0;            // complete ones since its last trial
     // Of the summary that is being added.
     uint32_t new_requests = 0;

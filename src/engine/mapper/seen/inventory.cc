@@ -180,9 +180,6 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
         for (int beat = 0; beat < flow.requests_by_beat_size(); ++beat)
           row.new_by_beat[beat] += flow.requests_by_beat(beat);
         row.new_margins += {flow.doubtful_requests(), flow.other_messages()};
-        if (std::exchange(row.delays_unshown_messages, flow.delays_unshown_messages()) !=
-            flow.delays_unshown_messages())
-          Note(key.SectionOn(id));
         row.new_holds += flow.holds();
         row.newly_tried |= flow.tried();
         row.new_connections += flow.open_connections();
