@@ -220,7 +220,7 @@ TEST_F(Chains, AWitnessOfAFewCallsAmongManyIsNotBelieved) {
 }
 
 TEST_F(Chains, AWitnessIsNotBelievedWhereAnswersOftenOvertakeTheReply) {
-  Run([&] { ServeAfter(Happens(0.2) ? -900 : 5000, kReleased); });
+  Run([&] { ServeAfter(Happens(0.2) ? -800 : 5000, kReleased); });
   EXPECT_FALSE(Depends(kFront, kStore));
 }
 

@@ -182,7 +182,7 @@ class LinkedCalls::Join {
     ++counts.rows;
     counts.closed += call.row.closed ? 1 : 0;
     counts.linked += call.linked() ? 1 : 0;
-    counts.ignored += call.row.witness == Witness::kIgnored ? 1 : 0;
+    counts.overtaken += call.row.witness == Witness::kIgnored && call.row.called < call.row.answered ? 1 : 0;
   }
 
   void AddRequest(std::span<const CallTrace* const> rows) {

@@ -11,7 +11,7 @@ constexpr double kLeastMargin = 0.15;
 constexpr double kMostLostForEachPrompt = 0.4;
 constexpr float kLeastShareClosed = 0.2;  // of the calls, like the next
 constexpr float kLeastShareLinked = 0.1;
-constexpr float kMostIgnoredForEachLinked = 0.1;
+constexpr float kMostOvertakenForEachLinked = 0.1;
 constexpr float kFewestCalls = 5;
 constexpr float kWonForEachLost = 4;
 constexpr float kLostForEachWon = 2;
@@ -73,7 +73,7 @@ bool CallKind::IsUndecided() const {
 void Habit::Add(const LinkCounts& more) {
   const float kept = counts_.calls < kMostCalls ? 1 : 0.5;
   for (const auto count :
-       {&LinkCounts::calls, &LinkCounts::rows, &LinkCounts::closed, &LinkCounts::linked, &LinkCounts::ignored})
+       {&LinkCounts::calls, &LinkCounts::rows, &LinkCounts::closed, &LinkCounts::linked, &LinkCounts::overtaken})
     counts_.*count = kept * counts_.*count + more.*count;
 }
 
@@ -82,11 +82,11 @@ bool Habit::LeadsToAnswers() const {
 }
 
 bool Habit::IsLinked() const {
-  return counts_.linked >= std::max({kFewestCalls, kLeastShareLinked * counts_.calls, counts_.ignored});
+  return counts_.linked >= std::max({kFewestCalls, kLeastShareLinked * counts_.calls, counts_.overtaken});
 }
 
 bool Habit::IsWitnessed() const {
-  return LeadsToAnswers() && IsLinked() && counts_.ignored <= kMostIgnoredForEachLinked * counts_.linked;
+  return LeadsToAnswers() && IsLinked() && counts_.overtaken <= kMostOvertakenForEachLinked * counts_.linked;
 }
 
 void Habit::FadeMarks() {

@@ -60,7 +60,7 @@ struct LinkCounts {
   // These three are among the rows.
   float closed = 0;
   float linked = 0;
-  float ignored = 0;
+  float overtaken = 0;  // the answer left between the call and its reply
 };
 
 // A kernel's links err now and then, and the rows that they then make are the very ones that mislead. So what
