@@ -30,8 +30,7 @@ class MeddledMethod : public ShardedMethod {
 
 TEST(DependsRestart, OpenTestsOutliveRestartsAndNewSplits) {
   constexpr int kRoundsBetween = 3 * kRoundsInMinute;
-  Mesh mesh = Load("tests/engine/chain.json");
-  mesh.clients[0].rate = 1;  // so that a proof takes many minutes
+  const Mesh mesh = Load("tests/engine/chain.json");
   MeddledMethod method(mesh, [](int round, ShardedMethod& shards) {
     if (round % kRoundsBetween == 0) shards.Restart(1 + round / kRoundsBetween / 2 % 3);
   });

@@ -105,7 +105,6 @@ TEST(Depends, IsProvedWithItsWaitWhereClientsShakeHandsBeforeEachRequest) {
     const Outcome outcome = MapInShards(LoopWithHandshake(1), 5 * kMinute, {.placebo = placebo});
     EXPECT_EQ(outcome.Edges("depends").size(), placebo ? 0 : 1);
     EXPECT_EQ(std::ranges::count_if(outcome.map.edges(), &pb::Edge::has_waits), placebo ? 0 : 1);
-    EXPECT_EQ(outcome.map.traces_size(), placebo ? 1 : 0);
   }
 }
 

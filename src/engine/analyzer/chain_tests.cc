@@ -22,7 +22,7 @@ using Step = LinkedCalls::Step;
 constexpr SpanId kSpansKept = (Way::kMostSteps - 1) * kSpansToRelay;
 constexpr SpanId kLifeOfRelays = 6 * kHour / kSpanLength;
 constexpr SpanId kYouthOfLink = 20 * kMinute / kSpanLength;
-constexpr size_t kMostWays = 128;  // of one chain, to one host, in a span
+constexpr size_t kMostWays = 128;        // of one chain, to one host, in a span
 constexpr double kShareToHold = 0.0199;  // a bid for the whole budget would ask for higher odds
 constexpr double kMostMarksPerSecond = 2;
 
@@ -36,7 +36,8 @@ class ChainTests::Climb {
   // The way has led to that service's message with that name.
   void Reach(Way way, ServiceId sender, LinkedCalls::Name name, Kept& kept) {
     const auto steps = EqualRange(kept.steps, name, &Step::reply);
-    if (steps.size() == 1 && steps[0].callee == sender) Pass(std::move(way), steps.data() - kept.steps.data(), kept);
+    if (steps.size() == 1 && steps[0].callee == sender)
+      Pass(std::move(way), steps.data() - kept.steps.data(), kept);
   }
 
   void Pass(Way way, size_t place, Kept& kept) {
@@ -126,7 +127,8 @@ class ChainTests::Climb {
 void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
                          pb::HostReport& report) {
   span_ = span.span;
-  std::erase_if(kept_, [&](const Kept& kept) { return kept.span >= span_ || kept.span < span_ - kSpansKept; });
+  std::erase_if(kept_,
+                [&](const Kept& kept) { return kept.span >= span_ || kept.span < span_ - kSpansKept; });
   Climb climb(span.host);
   Kept now{.span = span_, .steps = calls_.Add(catalog, span)};
   now.chains.resize(now.steps.size());
@@ -137,7 +139,8 @@ void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, c
 
   absl::flat_hash_set<std::string> seen;  // a relay that comes twice counts once
   for (const pb::Relay& relay : briefing.relays()) {
-    if (DueSpan(relay) != span_ || relay.ways().empty() || !seen.insert(relay.SerializeAsString()).second) continue;
+    if (DueSpan(relay) != span_ || relay.ways().empty() || !seen.insert(relay.SerializeAsString()).second)
+      continue;
     last_relays_[relay.service()] = span_;
     const auto kept = std::ranges::find(kept_, relay.answered_in(), &Kept::span);
     if (kept == kept_.end()) continue;
@@ -163,7 +166,8 @@ void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, c
 bool ChainTests::AwaitsRelays(const Step& step, HostId host) const {
   const LinkedCalls::Link& link = calls_.links().at({step.process, step.callee});
   const auto relay = last_relays_.find(step.callee);
-  return link.handed || std::ranges::count(link.servers, host) > 0 || span_ - link.first_seen < kYouthOfLink ||
+  return link.handed || std::ranges::count(link.servers, host) > 0 ||
+         span_ - link.first_seen < kYouthOfLink ||
          (relay != last_relays_.end() && span_ - relay->second < kLifeOfRelays);
 }
 
@@ -171,9 +175,10 @@ void ChainTests::AddWishes(const pb::Briefing& briefing, pb::Wishes& wishes) con
   const absl::flat_hash_set<ClaimKey> open(briefing.open_steps().begin(), briefing.open_steps().end());
   std::set<ServiceId> handing;  // services whose answers need the coins of their own calls
   const auto is_wanted = [&](const LinkedCalls::Pair& pair, const LinkedCalls::Link& link) {
-    return link.WantsMarks() || std::ranges::any_of(link.callers, [&, callee = pair.second](ServiceId caller) {
-      return open.contains(ClaimOf(caller, ClaimKind::kDepends, callee)) || handing.contains(caller);
-    });
+    return link.WantsMarks() ||
+           std::ranges::any_of(link.callers, [&, callee = pair.second](ServiceId caller) {
+             return open.contains(ClaimOf(caller, ClaimKind::kDepends, callee)) || handing.contains(caller);
+           });
   };
   for (bool more = true; std::exchange(more, false);) {
     for (const auto& [pair, link] : calls_.links())

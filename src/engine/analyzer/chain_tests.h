@@ -11,12 +11,13 @@ namespace ripplemap {
 
 // One host's tests of what its services' answers wait for. Each call's reply is followed to the answer of its
 // request. That answer is a reply at its client, so the way goes on there: at once if the client is on this
-// host, or else by a relay. Only the last message of a chain must be shown to be an answer, since it waits for
-// the others whatever they are. docs/internals/held-replies.md gives the argument.
+// host, or else by a relay. Only the last message of a chain must be shown to be an answer, since it waits
+// for the others whatever they are. docs/internals/held-replies.md gives the argument.
 class ChainTests {
  public:
   // Give it the spans in order, after ShownAnswers has marked them.
-  void Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span, pb::HostReport& report);
+  void Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
+               pb::HostReport& report);
   // Asks for marks on the steps that the briefing has as open.
   void AddWishes(const pb::Briefing& briefing, pb::Wishes& wishes) const;
 

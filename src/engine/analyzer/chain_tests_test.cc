@@ -54,7 +54,8 @@ class Chains : public testing::Test {
   // A call whose reply is due then.
   Call Due(Offset due, Witness witness, ServiceId callee = kStore, Offset called = 100) {
     const Coin coin = Flip();
-    return {.callee = callee, .called = called, .replied = due + coin.held_us, .witness = witness, .coin = coin};
+    return {
+        .callee = callee, .called = called, .replied = due + coin.held_us, .witness = witness, .coin = coin};
   }
 
   // Returns the name of its answer.
@@ -80,7 +81,8 @@ class Chains : public testing::Test {
         calls.replies.push_back(
             {.at = now_ + call.replied, .name = reply, .peer = static_cast<uint16_t>(HostOf(call.callee))});
       }
-      if (call.coin.flipped()) span.reply_trials.push_back({call.callee, HostOf(call.callee), call.coin, reply});
+      if (call.coin.flipped())
+        span.reply_trials.push_back({call.callee, HostOf(call.callee), call.coin, reply});
       if (!call.listed) continue;
       span.traces.push_back({.owner = owner,
                              .unix_server = OwnerOf(call.callee),
@@ -131,7 +133,8 @@ class Chains : public testing::Test {
     steps_[top].AddNeeds(top, kThreshold, SpanStart(span_), needs);
     pb::Briefing briefing;
     for (const auto& [caller, callees] : needs) {
-      for (const ServiceId callee : callees) briefing.add_open_steps(ClaimOf(caller, ClaimKind::kDepends, callee));
+      for (const ServiceId callee : callees)
+        briefing.add_open_steps(ClaimOf(caller, ClaimKind::kDepends, callee));
     }
     pb::Wishes wishes;
     hosts_[host].AddWishes(briefing, wishes);
@@ -145,7 +148,8 @@ class Chains : public testing::Test {
     const Offset answered = call.replied + 10'000;
     const uint32_t answer =
         Serve({.service = kSide, .answered = answered, .calls = {call}, .carrier = Carrier::kUnix});
-    return {.callee = kSide, .replied = answered, .witness = kLinked, .reply = answer, .carrier = Carrier::kUnix};
+    return {
+        .callee = kSide, .replied = answered, .witness = kLinked, .reply = answer, .carrier = Carrier::kUnix};
   }
 
   // store asks names, and front gets its answer.
@@ -318,7 +322,10 @@ TEST_F(Chains, OnlyAServiceWithFewRequestsIsAConsumer) {
   Run([&] {
     for (const ServiceId service : {kFront, kSide}) {
       const Call call = Due(1000, kReleased);
-      Serve({.service = service, .answered = call.replied + 5000, .calls = {call}, .carrier = Carrier::kDelivery});
+      Serve({.service = service,
+             .answered = call.replied + 5000,
+             .calls = {call},
+             .carrier = Carrier::kDelivery});
     }
     if (Happens(0.3)) Serve({.service = kSide, .answered = 100});
   });

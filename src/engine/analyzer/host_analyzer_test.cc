@@ -195,7 +195,8 @@ TEST_F(Analyzing, AMessageThatFollowsTheAnswerUnaskedIsNoAnswer) {
   EXPECT_LT(Run(20)[kWait], kNoProof);
 }
 
-// Adds the rows of a credulous kernel, which links every reply to the answer on a connection of the same number.
+// Adds the rows of a credulous kernel, which links every reply to the answer on a connection of the same
+// number.
 HostSpan WithTraces(HostSpan span, bool closed = true) {
   const auto on = [](const std::vector<Message>& messages, const Message& other) {
     return *std::ranges::find(messages, other.connection, &Message::connection);

@@ -45,7 +45,8 @@ class LinkedCalls::Join {
   Join(const Catalog& catalog, const HostSpan& span, LinkedCalls& host)
       : catalog_(catalog), span_(span), host_(host) {
     for (const Channel& channel : span.channels) Index(channel);
-    for (const ReplyTrial& trial : span.reply_trials) AddUnique(coins_, {trial.service, trial.name}, trial.coin);
+    for (const ReplyTrial& trial : span.reply_trials)
+      AddUnique(coins_, {trial.service, trial.name}, trial.coin);
   }
 
   std::vector<Step> Run() && {
@@ -57,7 +58,8 @@ class LinkedCalls::Join {
     const auto request_of = [](const CallTrace* row) {
       return std::tuple(row->answered, row->owner, row->request, row->answer);
     };
-    std::ranges::stable_sort(rows, {}, [&](const CallTrace* row) { return std::pair(request_of(row), row->called); });
+    std::ranges::stable_sort(rows, {},
+                             [&](const CallTrace* row) { return std::pair(request_of(row), row->called); });
     for (auto first = rows.begin(), end = first; first != rows.end(); first = end) {
       while (end != rows.end() && request_of(*end) == request_of(*first)) ++end;
       AddRequest({first, end});
@@ -98,7 +100,8 @@ class LinkedCalls::Join {
     if (!followed && !channel.udp) return;
     for (const Message& reply : channel.replies)
       AddUnique(channel.inbound ? answers_ : replies_, reply.name, {&channel, &reply});
-    if (channel.udp && !channel.inbound && channel.recorded_until < kWholeSpan) thinned_.insert(channel.service);
+    if (channel.udp && !channel.inbound && channel.recorded_until < kWholeSpan)
+      thinned_.insert(channel.service);
     if (!followed) return;
     const ServiceId process = ProcessOf(channel.owner);
     const Offset until = std::min(span_.owners[channel.owner].followed_until, channel.recorded_until);
@@ -117,7 +120,8 @@ class LinkedCalls::Join {
       requests += peer.requests;
       InsertOnce(peer.host, link.servers);
     }
-    link.per_s = std::lerp(link.per_s, requests * kSecond / kSpanLength, link.per_s == 0 ? 1 : double{kWeightOfSpan});
+    link.per_s =
+        std::lerp(link.per_s, requests * kSecond / kSpanLength, link.per_s == 0 ? 1 : double{kWeightOfSpan});
   }
 
   // Headers can leave early, while the rest of the answer waits.
@@ -128,7 +132,8 @@ class LinkedCalls::Join {
       for (; request != channel.requests.end() && request->at <= reply.at; ++request)
         last_answers.erase({request->peer, request->connection});
       const auto [last, is_first] = last_answers.try_emplace({reply.peer, reply.connection}, reply.name);
-      if (!is_first && reply.name != kNameOfGoodbye) continued_.insert(std::exchange(last->second, reply.name));
+      if (!is_first && reply.name != kNameOfGoodbye)
+        continued_.insert(std::exchange(last->second, reply.name));
     }
   }
 
@@ -146,8 +151,8 @@ class LinkedCalls::Join {
       row.replied = place.message->at;
       until = std::min(until, place.channel->recorded_until);
       if (!thinned_.contains(call.callee)) call.coin = Lookup(coins_, {call.callee, row.reply});
-      call.handed = std::ranges::count(span_.owners[row.owner].services, call.callee) > 0 && !call.coin.flipped() &&
-                    place.channel->peers[place.message->peer].host == span_.host;
+      call.handed = std::ranges::count(span_.owners[row.owner].services, call.callee) > 0 &&
+                    !call.coin.flipped() && place.channel->peers[place.message->peer].host == span_.host;
     }
     if (call.handed) {
       const HandedCoin handed = Lookup(handed_, {row.call, row.reply});
@@ -160,11 +165,14 @@ class LinkedCalls::Join {
 
   // What all of the request's steps have in common, if its end is in the records.
   std::optional<Step> EndOf(const CallTrace& row) const {
-    Step step{.answer = {row.request, row.answer}, .process = ProcessOf(row.owner), .caller = OnlyServiceOf(row.owner)};
+    Step step{.answer = {row.request, row.answer},
+              .process = ProcessOf(row.owner),
+              .caller = OnlyServiceOf(row.owner)};
     if (row.answered >= span_.owners[row.owner].followed_until) return std::nullopt;
     if (row.request == Carrier::kUnix) step.client = span_.host;
     if (row.request == Carrier::kDelivery && Lookup(host_.work_, step.process) <= 0) return std::nullopt;
-    if (row.request != Carrier::kNetwork) return step.caller != kNoService ? std::optional(step) : std::nullopt;
+    if (row.request != Carrier::kNetwork)
+      return step.caller != kNoService ? std::optional(step) : std::nullopt;
     const Place place = Lookup(answers_, row.answer);
     if (place.channel == nullptr || place.channel->owner != row.owner || row.answer == kNameOfGoodbye)
       return std::nullopt;
@@ -172,7 +180,8 @@ class LinkedCalls::Join {
     if (!catalog_.WhyUnvouched(step.caller).empty()) return std::nullopt;
     step.answers = step.shown = !place.message->unshown;
     const HostId client = place.channel->peers[place.message->peer].host;
-    if (!place.channel->udp && client != kNoHost && !catalog_.ServicesOn(client).empty()) step.client = client;
+    if (!place.channel->udp && client != kNoHost && !catalog_.ServicesOn(client).empty())
+      step.client = client;
     return step;
   }
 
@@ -234,7 +243,7 @@ class LinkedCalls::Join {
   absl::flat_hash_map<uint32_t, Place> replies_;
   absl::flat_hash_map<uint32_t, Place> answers_;
   absl::flat_hash_map<std::pair<ServiceId, uint32_t>, Coin> coins_;
-  absl::flat_hash_set<ServiceId> thinned_;  // servers of datagrams, some of which are not in the records
+  absl::flat_hash_set<ServiceId> thinned_;   // servers of datagrams, some of which are not in the records
   absl::flat_hash_set<uint32_t> continued_;  // answers that another message follows
   absl::flat_hash_map<Name, HandedCoin> handed_;
   Habit unnamed_;  // of calls to no service, which never has a margin
@@ -251,7 +260,8 @@ LinkedCalls::Link& LinkedCalls::LinkOf(Pair pair, SpanId span) {
 }
 
 std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const HostSpan& span) {
-  std::erase_if(links_, [&](const auto& entry) { return std::abs(span.span - entry.second.last_seen) > kLifeOfLink; });
+  std::erase_if(
+      links_, [&](const auto& entry) { return std::abs(span.span - entry.second.last_seen) > kLifeOfLink; });
   for (auto& [pair, link] : links_) {
     link.calls = link.ignored = 0;
     if (span.span % kSpansToFadeMarks == 0) link.habit.FadeMarks();

@@ -9,8 +9,8 @@
 
 namespace ripplemap {
 
-// Joins one host's traces with its messages and with the coins of their replies, judges each request, and keeps
-// the habits of the host's services.
+// Joins one host's traces with its messages and with the coins of their replies, judges each request, and
+// keeps the habits of the host's services.
 class LinkedCalls {
  public:
   // A process, by the first of its services, and a callee.

@@ -72,8 +72,8 @@ bool CallKind::IsUndecided() const {
 
 void Habit::Add(const LinkCounts& more) {
   const float kept = counts_.calls < kMostCalls ? 1 : 0.5;
-  for (const auto count :
-       {&LinkCounts::calls, &LinkCounts::rows, &LinkCounts::closed, &LinkCounts::linked, &LinkCounts::overtaken})
+  for (const auto count : {&LinkCounts::calls, &LinkCounts::rows, &LinkCounts::closed, &LinkCounts::linked,
+                           &LinkCounts::overtaken})
     counts_.*count = kept * counts_.*count + more.*count;
 }
 

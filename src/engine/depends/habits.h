@@ -1,5 +1,5 @@
-// What earlier spans have shown of one service's calls to one callee. A trial is scored by these counts alone,
-// so its own coin can't change its stakes.
+// What earlier spans have shown of one service's calls to one callee. A trial is scored by these counts
+// alone, so its own coin can't change its stakes.
 #pragma once
 
 #include <array>

@@ -27,7 +27,8 @@ CallKind::Key KindOf(const LinkedCall& call, std::span<const LinkedCall> calls) 
   Stage stage = call.row.answered < blurred ? Stage::kAnswered : Stage::kAlone;
   for (const LinkedCall& other : calls) {
     // The pieces of one reply are all held together.
-    if (other.row.called == call.row.called && (other.callee == call.callee || other.callee == kNoService)) continue;
+    if (other.row.called == call.row.called && (other.callee == call.callee || other.callee == kNoService))
+      continue;
     if (other.row.replied <= call.row.called) {
       if (earlier == nullptr || other.row.replied > earlier->row.replied) earlier = &other;
     } else if (other.row.called < std::max(blurred, call.row.called) && other.row.replied > blurred) {
@@ -47,7 +48,8 @@ bool WentOn(const LinkedCall& call, std::span<const LinkedCall> calls) {
   const auto left_in_hold = [&](const LinkedCall& other) {
     return &other != &call && other.row.called >= DueOf(call) - kErrorUs && other.row.called < row.replied;
   };
-  const bool tied = call.linked() || (!call.handed && call.hold_needed <= static_cast<float>(call.coin.hold_us));
+  const bool tied =
+      call.linked() || (!call.handed && call.hold_needed <= static_cast<float>(call.coin.hold_us));
   return !tied || call.coin.held_us + kErrorUs < call.coin.hold_us || row.answered < row.replied ||
          row.resumed < row.replied - kErrorUs || std::ranges::any_of(calls, left_in_hold);
 }

@@ -169,7 +169,8 @@ std::optional<Steps::Trace> Steps::TraceOf(ServiceId id, const Origin& origin) c
   for (const auto& [through, chain] : origin.chains) {
     linked += chain.linked;
     const float calls = Find(through.empty() ? id : through.back()).calls;
-    if (chain.linked >= std::max(kFewestTraced, kLeastShareTraced * calls) && chain.Weakest().statistic >= kLostAt)
+    if (chain.linked >= std::max(kFewestTraced, kLeastShareTraced * calls) &&
+        chain.Weakest().statistic >= kLostAt)
       return Trace{.origin = id, .through = through};
   }
   if (origin.ignored < std::max(kFewestIgnored, kLeastShareIgnored * origin.calls) ||

@@ -11,8 +11,8 @@
 namespace ripplemap {
 
 // What links and held replies have shown, at all of one service's instances, of the services that its answers
-// wait for. Each chain of calls is a test of its own, which is won once every one of its steps is. Links alone
-// open a test, and only open tests get marks. engine/analyzer/chain_tests.h makes the bets.
+// wait for. Each chain of calls is a test of its own, which is won once every one of its steps is. Links
+// alone open a test, and only open tests get marks. engine/analyzer/chain_tests.h makes the bets.
 class Steps {
  public:
   // The services between the one whose replies come first, the origin, and this one, from the bottom.

@@ -120,7 +120,8 @@ TEST(Steps, LinksOpenATestWhoseUnfinishedStepsGetMarks) {
   EXPECT_TRUE(NeedsOf(steps, kHour).empty());
   steps.Add(Links(kBelow, 5000, 0, kCallee), 0);
   steps.Add(BetsOn(TallyOf(1, 0, 15), {{}}), 0);
-  EXPECT_EQ(NeedsOf(steps, kHour), (Steps::Needs{{0, {kCallee}}, {kCallee, {}}})) << "a step has had no trial";
+  EXPECT_EQ(NeedsOf(steps, kHour), (Steps::Needs{{0, {kCallee}}, {kCallee, {}}}))
+      << "a step has had no trial";
   steps.Add(BetsOn({}, {TallyOf(6, 0, 90)}), 0);
   EXPECT_EQ(NeedsOf(steps, kHour), (Steps::Needs{{0, {}}, {kCallee, {kBelow}}}));
   EXPECT_TRUE(NeedsOf(steps, 12 * kHour).empty());

@@ -10,17 +10,17 @@
 
 namespace ripplemap {
 
-// One call's reply, followed up through the answers that it may have held up. Each step is one service's reply
-// to the next. A step's bet counts towards the chain only if all the other steps were prompt, so every step is
-// tested by its own coin, on the very requests that run from end to end.
+// One call's reply, followed up through the answers that it may have held up. Each step is one service's
+// reply to the next. A step's bet counts towards the chain only if all the other steps were prompt, so every
+// step is tested by its own coin, on the very requests that run from end to end.
 struct Way {
   static constexpr size_t kMostSteps = 7;
   using Chain = absl::InlinedVector<ServiceId, kMostSteps>;
 
   Chain chain;  // the services that sent the replies, from the bottom
   absl::InlinedVector<StepBet, kMostSteps> bets;
-  uint32_t slow = 0;  // a bit for each step that was not prompt
-  bool linked = true;  // at every step
+  uint32_t slow = 0;    // a bit for each step that was not prompt
+  bool linked = true;   // at every step
   uint32_t answer = 0;  // the name of the last
 
   void Add(ServiceId callee, StepBet bet, bool prompt);

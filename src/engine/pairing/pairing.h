@@ -6,8 +6,8 @@
 // - The kernel saw the client's message open the connection.
 // - It came just after a long pause, on a connection whose server has kept silent in such pauses.
 //
-// Invariant: evidence never passes from one connection to another. docs/internals/pairing.md gives the argument,
-// and says how the kernel's links show other answers.
+// Invariant: evidence never passes from one connection to another. docs/internals/pairing.md gives the
+// argument, and says how the kernel's links show other answers.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -40,13 +40,13 @@ class Pairing {
 
   // Times are by a clock that runs only while messages are recorded.
   struct Connection {
-    Micros asked = 0;                      // when the client's first message since `replied` came
-    Micros replied = 0;                    // or when the watch began
-    float pause = 0;                       // from the server's last message until `asked`
-    float latency = 0;                     // of the last exchange
-    float cycle = 0;                       // from the server's message before that exchange to its end
-    float slowest = 0;                     // of the latest latencies that followed a pause
-    float by_pauses = 0;                   // the evidence that its server waits for its client, in nats
+    Micros asked = 0;           // when the client's first message since `replied` came
+    Micros replied = 0;         // or when the watch began
+    float pause = 0;            // from the server's last message until `asked`
+    float latency = 0;          // of the last exchange
+    float cycle = 0;            // from the server's message before that exchange to its end
+    float slowest = 0;          // of the latest latencies that followed a pause
+    float by_pauses = 0;        // the evidence that its server waits for its client, in nats
     uint32_t unanswered = 0;    // the client's messages less the server's, since the last long pause
     uint32_t stretch = 0;       // as of its last message
     uint32_t place = kNoPlace;  // of the last exchange's reply, if it is in this span

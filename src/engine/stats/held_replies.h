@@ -9,7 +9,8 @@ namespace ripplemap {
 // uncounted. This is true if most marks won, and hardly any are missing.
 bool MarksAgree(const Tally& tally);
 
-// Only for records of format 4: whether enough shams came by traces in which no request could be taken for another.
+// Only for records of format 4: whether enough shams came by traces in which no request could be taken for
+// another.
 bool RequestsAreKnown(const pb::ChainTraces& traces);
 
 }  // namespace ripplemap

@@ -27,7 +27,8 @@ void CheckSteps(const pb::TestRecord& record) {
     if (!MarksAgree(Tally(part.tally())))
       throw Error("experiment {}: too few marks bear out \"{}\"", record.experiment(), part.name());
   }
-  if (record.format() < kFirstFormatWithLinks && record.through_size() > 0 && !RequestsAreKnown(record.traces()))
+  if (record.format() < kFirstFormatWithLinks && record.through_size() > 0 &&
+      !RequestsAreKnown(record.traces()))
     throw Error("experiment {}: too few requests were traced through the whole chain", record.experiment());
 }
 

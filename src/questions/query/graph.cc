@@ -262,7 +262,8 @@ void Graph::IndexTraces() {
   for (const pb::Trace& trace : map_->traces()) {
     const ServiceId from = Find(trace.from());
     const ServiceId to = Find(trace.to());
-    if (from != kNoService && to != kNoService && from != to) nodes_[to].traces_into.emplace_back(from, &trace);
+    if (from != kNoService && to != kNoService && from != to)
+      nodes_[to].traces_into.emplace_back(from, &trace);
   }
 }
 

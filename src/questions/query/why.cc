@@ -127,7 +127,8 @@ std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
   pb::BlastRadius::Hit hit;
   spread.Describe(from, hit);
   if (hit.traced())
-    return " A wait is traced: the kernels' links lead from the one's replies to the other's answers. That is no claim.";
+    return " A wait is traced: the kernels' links lead from the one's replies to the other's answers. That "
+           "is no claim.";
   if (spread.BasisOf(from) == Basis::kInferred)
     return " A wait is inferred from other measured waits and the rates of the calls, which is no claim.";
   if (spread.BasisOf(from) != Basis::kNoDelay) return "";

@@ -142,7 +142,8 @@ void Ledger::Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& c
   const auto node = questions_.extract(key);
   if (node.empty()) return;
   const Question& question = node.mapped();
-  pb::TestRecord& record = records.emplace_back(question.proof ? *question.proof : RecordOf(key, question, catalog));
+  pb::TestRecord& record =
+      records.emplace_back(question.proof ? *question.proof : RecordOf(key, question, catalog));
   if (!question.proof) record.set_threshold(Threshold(KindOf(key), claims));
   ripplemap::Conclude(record, key, "confirmed", catalog, now);
   Claim& claim = claims.Confirm(key, record);

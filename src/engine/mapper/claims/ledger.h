@@ -21,8 +21,8 @@ class Ledger {
 
   // `host` may be kNoHost. No trial may be added twice to the same claim, input, output and reading.
   void Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims);
-  // The proof that a service depends directly on another is also the proof of that `waits`, which is published
-  // once the call is. `record` is that proof's.
+  // The proof that a service depends directly on another is also the proof of that `waits`, which is
+  // published once the call is. `record` is that proof's.
   void AddProofOfWait(ClaimKey key, pb::TestRecord record, Micros at, const Claims& claims);
   void Conclude(const Catalog& catalog, Micros now, Claims& claims, std::vector<pb::TestRecord>& records);
   // Drops the questions that have had no evidence for a day, and those that have only lost for hours. If they

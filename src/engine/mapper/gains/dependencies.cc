@@ -100,7 +100,8 @@ void Dependencies::Brief(ServiceId id, pb::Briefing& briefing) const {
   const auto callees = needs_.find(id);
   if (callees == needs_.end()) return;
   briefing.add_traced(id);
-  for (const ServiceId callee : callees->second) briefing.add_open_steps(ClaimOf(id, ClaimKind::kDepends, callee));
+  for (const ServiceId callee : callees->second)
+    briefing.add_open_steps(ClaimOf(id, ClaimKind::kDepends, callee));
 }
 
 void Dependencies::ListTraces(const Catalog& catalog, ServiceId from, pb::Map& map) const {
@@ -179,7 +180,8 @@ void Dependencies::ReviewService(ServiceId id, Service& service, const Sources& 
     if (study.has_edge) edges.push_back(to);
   }
   std::vector<Steps::Trace> traces = service.dependent.steps().Traces();
-  std::erase_if(traces, [&](const Steps::Trace& trace) { return std::ranges::count(edges, trace.origin) > 0; });
+  std::erase_if(traces,
+                [&](const Steps::Trace& trace) { return std::ranges::count(edges, trace.origin) > 0; });
   if (std::exchange(service.traces, traces) != traces) newly_traced_.insert(id);
   const bool is_due = !edges.empty() && std::abs(sources.now - service.measured) >= kPauseBetweenGains;
   if (!is_due && findings.proved.empty()) return;

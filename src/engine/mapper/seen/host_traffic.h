@@ -53,7 +53,7 @@ class HostTraffic {
     float lately = 0;  // its requests in about the 15 minutes before its last
     Rate requests;
     Average holds;
-    uint32_t untried_spans = 0;            // complete ones since its last trial
+    uint32_t untried_spans = 0;  // complete ones since its last trial
     // Of the summary that is being added.
     uint32_t new_requests = 0;
     ByBeat new_by_beat{};
