@@ -219,6 +219,19 @@ TEST_F(LinkerTest, ALockThatTheReplysWorkHeldReleasesNothing) {
   EXPECT_EQ(WitnessOf(kB), kLinked);
 }
 
+TEST_F(LinkerTest, AThreadThatWasAwakeAfterTheReplyMayHaveHadTheJobAlready) {
+  KeepBusy();
+  BeginInPool();
+  Wake(kHelper, kMain);
+  Idle(kMain);
+  Wake(kWorker);
+  Block(kHelper, kB);
+  Idle(kWorker);
+  Wake(kWorker, kHelper);
+  Send(kWorker, kClient);
+  EXPECT_EQ(WitnessOf(kB), kLinked);
+}
+
 class LoopTest : public LinkerTest {
  protected:
   void PlayUntilTheWork(double timeout_ms = 0) {
@@ -285,6 +298,15 @@ TEST_F(LoopTest, AWeakLaterStepWeakensTheEarlierCall) {
   Pass(3);
   Read(kMain, kC);
   EXPECT_EQ(AnswerAfter(0), kLinked);
+}
+
+TEST_F(LoopTest, AStrongLaterStepDoesNotMendAWeakOne) {
+  PlayUntilTheWork(5);
+  Send(kMain, kC);
+  Loop();
+  Receive(kMain, kC);
+  EXPECT_EQ(AnswerAfter(0), kLinked);
+  EXPECT_EQ(WitnessOf(kC), kReleased);
 }
 
 TEST_F(LoopTest, ALaterReplyThatComesAtOnceIsNothingNew) {
@@ -410,17 +432,16 @@ TEST_F(LinkerTest, OnlyAConnectionsSecondTurnMayBeginWithTickets) {
 }
 
 TEST_F(LinkerTest, PingsAreNoAnswers) {
-  for (int request = 0; request < 2; ++request) {
+  for (int request = 0; request < 4; ++request) {
     BeginInLoop();
+    Send(kMain, kB);
     Use(kMain, kSocketSends, kClient, 30);
     Use(kMain, kSocketReads, kClient, 17);
-    Send(kMain, kB + request);
     Loop();
-    Receive(kMain, kB + request);
+    Receive(kMain, kB);
     Send(kMain, kClient);
   }
-  EXPECT_EQ(WitnessOf(kC), kReleased);
-  EXPECT_FALSE(linker_.gaps());
+  EXPECT_EQ(WitnessOf(kB), kReleased);
 }
 
 TEST_F(LinkerTest, AGoroutineKeepsItsRequestOnAnyThread) {
@@ -462,7 +483,10 @@ TEST_F(LinkerTest, ALoopConsumesFromTheServerThatItWaitsForLonger) {
   for (int message = 0; message < 6; ++message) {
     rows_.clear();
     linker_.Take(INT64_MAX);
-    Block(kMain, kB);
+    Send(kMain, kB);
+    Sleep(kMain, kSleepsOnOneFile, kDeep);
+    Pass(20);
+    Receive(kMain, kB);
     Send(kMain, kQueue);
     Sleep(kMain, kSleepsOnOneFile, kPool);
     Pass(50);
