@@ -46,6 +46,13 @@ SAME_TURN = [
 ]
 
 
+# The handler blocks on B with a timeout, and then sleeps until well after it.
+SLACK = [
+    Cell("false-optional", "optional", 0, 25, c_ms=(38, 42), awaited="C"),
+    Cell("false-padded", "padded", 0, 25, awaited=""),
+]
+
+
 @dataclass(frozen=True)
 class Runtime:
     commands: list[str]  # for a shell, in a copy of apps/
@@ -77,7 +84,7 @@ RUNTIMES = {
     "node": Runtime(["node server.js"], TRUE + no_wait("forget timer commit compute") + SAME_TURN),
     "asyncio": Runtime(["/usr/bin/python3 loop.py"], TRUE + no_wait("forget timer commit") + SAME_TURN),
     "go-http": Runtime(["./server http"], TRUE + no_wait("forget timer compute"), GO_BUILD),
-    "go-direct": Runtime(["./server direct"], TRUE + no_wait("forget timer"), GO_BUILD),
+    "go-direct": Runtime(["./server direct"], TRUE + no_wait("forget timer") + SLACK, GO_BUILD),
     "grpc": Runtime(["./server grpc-server", "./server grpc-client"], TRUE, GO_BUILD),
     "gunicorn": Runtime([GUNICORN], TRUE + no_wait("forget timer")),
     "gunicorn-tls": Runtime([f"env CALL_BY_TLS=1 {GUNICORN}"], WAITS),

@@ -42,6 +42,9 @@ class WitnessesTest(unittest.TestCase):
     def test_go(self) -> None:
         self.check("go-http", {"light-0": 0.2}, "forget timer compute")
 
+    def test_go_with_calls_in_the_handler(self) -> None:
+        self.check("go-direct", {"busy-5": 0.3}, "timer optional padded")
+
     def test_node(self) -> None:
         self.check("node", {"light-0": 0.2, "light-20": 0.05}, "timer commit compute")
 

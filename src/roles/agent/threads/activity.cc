@@ -57,9 +57,7 @@ void Activity::Add(const ThreadEvent& event) {
       ActorIn(event, Running(event.thread, event.time));
       Goroutine& goroutine = goroutines_[event.goroutine];
       goroutine.awaited = event.object;
-      if (const Request* own = goroutine.handles.get();
-          own != nullptr && own->has_calls && own->socket == event.object)
-        goroutine.handles = nullptr;
+      if (goroutine.handles && goroutine.handles->EndsByReading(event.object)) goroutine.handles = nullptr;
       return;
     }
     default:
@@ -79,8 +77,10 @@ Activity::Thread& Activity::Running(uint32_t id, Nanos now) {
     burst_.until = 0;  // nothing that was seen woke it
     SetAwake(thread, true, now);
   }
-  if (IsAlone(now) && burst_.input && thread.input != burst_.input && !thread.HandlesAnother(burst_.input))
+  if (IsAlone(now) && burst_.input && thread.input != burst_.input && !thread.HandlesAnother(burst_.input)) {
     thread.TakeUp(burst_.input);
+    thread.rested = burst_.rested;
+  }
   return thread;
 }
 
@@ -107,12 +107,8 @@ void Activity::SetAwake(Thread& thread, bool awake, Nanos now) {
 
 bool Activity::IsInside(const Thread& thread, const Sleep& sleep) const {
   if (is_go_) return false;
-  const bool is_idle_place = std::ranges::find(thread.idle_places, sleep.stack) != thread.idle_places.end();
-  // Whether the file is its own call's shows when it reads. Python may wait for both at one depth.
-  if (sleep.kind == kSleepsOnOneFile)
-    return !is_idle_place || thread.last_sent > thread.last_read ||
-           (thread.handles && !thread.handles->has_calls);
-  if (is_idle_place) return false;
+  if (sleep.kind == kSleepsOnOneFile) return !thread.handles || !thread.handles->EndsByReading(sleep.socket);
+  if (std::ranges::find(thread.idle_places, sleep.stack) != thread.idle_places.end()) return false;
   if (sleep.IsPoll()) return thread.handles && !thread.idle_places.empty();
   return sleep.stack + kIdleDepth < thread.least_deep;
 }
@@ -129,6 +125,7 @@ void Activity::GoToSleep(const ThreadEvent& event) {
   const Nanos alarm = std::exchange(thread.alarm, kNever);
   if (event.time - std::exchange(thread.woken_early, 0) < kFallingAsleep) return;
   Sleep sleep{static_cast<SleepKind>(event.how), event.stack, event.time};
+  sleep.socket = event.object;
   if (thread.alarm_stack == event.stack) sleep.deadline = alarm;
   // Go's own timers never use nanosleep. Its monitor thread does, at up to 50 kHz, and runs no goroutine.
   thread.naps = std::clamp(thread.naps + (sleep.kind == kSleepsForTime ? 2 : -1), -kMostNaps, kMostNaps);
@@ -149,8 +146,13 @@ void Activity::GoToSleep(const ThreadEvent& event) {
     thread.sole = {};
     thread.roused = 0;
   }
-  if (sleep.deadline != kNever && std::abs(sleep.deadline - thread.timer.deadline) > kRounding)
-    thread.timer = {sleep.deadline, event.time, thread.input};
+  if (sleep.deadline != kNever && std::abs(sleep.deadline - thread.timer.deadline) > kRounding) {
+    thread.timer = {sleep.deadline, thread.input};
+    Request* request = RequestOf(thread.input);
+    if (request != nullptr && !thread.handles && !sleep.PollsLock() &&
+        (request->watchdog < event.time || sleep.deadline < request->watchdog))
+      request->watchdog = sleep.deadline;
+  }
   thread.sleep = sleep;
   SetAwake(thread, false, event.time);
 }
@@ -167,13 +169,17 @@ void Activity::Wake(const ThreadEvent& event) {
     NoteSleep(thread, thread.sleep);
     thread.sole = {};
   }
+  thread.rested |= now - thread.sleep.began > kSameMoment && !thread.sleep.PollsLock();
   if (waker != nullptr) {
     WakeByThread(thread, *waker, now);
   } else if (const Timer* timer = DueTimer(thread, now)) {
-    WakeByTimer(thread, *timer, now);
+    if (!thread.sleep.inside && timer->input != thread.input) thread.TakeUp(timer->input);
+    thread.rested |= !thread.sleep.PollsLock();
+    burst_.rested |= thread.rested;
   } else {
+    thread.first_deadline = std::min(deadlines_.empty() ? kNever : *deadlines_.begin(), FirstTimer());
     if (awake_.empty()) {
-      burst_ = {now, std::min(deadlines_.empty() ? kNever : *deadlines_.begin(), FirstTimer())};
+      burst_ = {now, thread.first_deadline};
     } else {
       ++burst_.stirrings;
     }
@@ -191,9 +197,7 @@ void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
   const std::shared_ptr<Input>& input = waker.input;
   const Request* own = IsOpen(thread.handles.get()) ? thread.handles.get() : RequestOf(thread.input);
   const bool same_request = own != nullptr && own == RequestOf(input);
-  // Python waits for its interpreter's lock with a short timeout.
-  const bool polls_lock =
-      !is_go_ && sleep.kind == kSleepsOnFutex && sleep.deadline - sleep.began <= kTimerMargin;
+  const bool polls_lock = !is_go_ && sleep.PollsLock();
   const bool is_idle = (!sleep.inside || sleep.kind == kSleepsOnOneFile) && !polls_lock && !thread.handles;
   if (!same_request && IsOpen(own) && !is_idle) {
     if (polls_lock) return;
@@ -207,6 +211,7 @@ void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
   const bool sole = GroundOf(waker, waker, now) != Ground::kNone && (again || sleep.began < input->arrived) &&
                     sleep.deadline > input->arrived + kTimerMargin;
   if (!sole && same_request && now < thread.sole.until) return;
+  thread.rested = waker.rested;
   if (!sole) return thread.TakeUp(input);
   if (again && sleep.inside) {
     thread.sole = thread.was_sole;
@@ -215,6 +220,7 @@ void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
   const bool in_job = sleep.inside && same_request && !is_idle;
   thread.TakeUp(input, SoleAfter(sleep, now, in_job));
   thread.woken_from = sleep.stack;
+  if (in_job && thread.handles) thread.handles->reader_blocked = true;
 }
 
 const Activity::Timer* Activity::DueTimer(const Thread& thread, Nanos now) const {
@@ -228,19 +234,10 @@ const Activity::Timer* Activity::DueTimer(const Thread& thread, Nanos now) const
   return nullptr;
 }
 
-void Activity::WakeByTimer(Thread& thread, const Timer& timer, Nanos now) {
-  if (Request* request = RequestOf(timer.input); request != nullptr && request != thread.handles.get()) {
-    request->timer_set = std::min(request->timer_set, timer.set);
-    request->timer_fired = now;
-  }
-  if (!thread.sleep.inside && timer.input != thread.input) thread.TakeUp(timer.input);
-}
-
 void Activity::SetTimer(const ThreadEvent& event) {
   const Thread& thread = Running(event.thread, event.time);
   Timer& timer = timers_[event.object];
-  if (std::abs(event.instant - timer.deadline) > kResetting)
-    timer = {.set = event.time, .input = thread.input};
+  if (std::abs(event.instant - timer.deadline) > kResetting) timer.input = thread.input;
   timer.deadline = event.instant;
   pipes_[event.object] = timer.input;  // a timerfd has its timer's address
   if (timers_.size() <= kMostTimers) return;

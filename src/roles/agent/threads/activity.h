@@ -16,7 +16,9 @@
 //   of them either slept inside this request's job, or acted within kBriefRun. No timer of theirs was near,
 //   and nothing else worked for the request meanwhile.
 // - In program order. The sender read the request, made the call, slept on the call's socket alone, and has
-//   never left its job. Others may then work for the request too, unless a timer woke them.
+//   never left its job. Others may then work for the request too, unless it has had them set a timer.
+//
+// A sleep between the input and the send may absorb a delay, so each step says whether it had one.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -35,7 +37,7 @@ struct Call {
   Step step;
   uint64_t sender = 0;
   Nanos sent = 0;
-  bool blocks = false;  // on this socket, a caller has slept for its own reply alone
+  Nanos patience = 0;  // the timeout with which a caller last slept on this socket alone for its own reply
 };
 
 // Each method takes the event that it is about. Events must come in order, with none missing.
@@ -73,8 +75,11 @@ class Activity {
     uint64_t stack = 0;
     Nanos began = 0;
     Nanos deadline = kNever;
+    uint64_t socket = 0;  // if it slept on that alone
     bool inside = false;  // of a job
 
+    // Python waits for its interpreter's lock with a short timeout, and Java for a monitor.
+    bool PollsLock() const { return kind == kSleepsOnFutex && deadline - began <= kTimerMargin; }
     bool IsPoll() const { return kind == kSleepsOnFiles || kind == kSleepsInEpoll; }
   };
 
@@ -86,7 +91,7 @@ class Activity {
 
   struct Timer {
     Nanos deadline = kNever;
-    Nanos set = 0;
+
     std::shared_ptr<Input> input;  // under which it was set
   };
 
@@ -113,9 +118,10 @@ class Activity {
     std::shared_ptr<Input> set_aside;  // its own, while it reads for other handlers
     Sleep sleep;                       // its latest
     Sleep roused_from;                 // the one that something outside the process last ended
-    Nanos last_read = 0;
-    Nanos roused = 0;       // when that was, if it has neither read nor sent since
-    Nanos woken_early = 0;  // before it had quite gone to sleep
+    bool rested = false;               // as in Step
+    Nanos first_deadline = 0;          // in the process, when it was roused
+    Nanos roused = 0;                  // when that was, if it has neither read nor sent since
+    Nanos woken_early = 0;             // before it had quite gone to sleep
 
     uint64_t woken_from = 0;  // the place from which this input woke it
     uint64_t alarm_stack = 0;
@@ -140,6 +146,7 @@ class Activity {
     Nanos until = 0;    // the first deadline that stood then, or 0 once something else has come in
     int stirrings = 0;  // further wake-ups from outside, that are not known to be harmless
     std::shared_ptr<Input> input;
+    bool rested = false;
   };
 
   Thread& Find(uint32_t id);
@@ -152,7 +159,7 @@ class Activity {
   void GoToSleep(const ThreadEvent& event);
   void Wake(const ThreadEvent& event);
   void WakeByThread(Thread& thread, const Thread& waker, Nanos now);
-  void WakeByTimer(Thread& thread, const Timer& timer, Nanos now);
+
   const Timer* DueTimer(const Thread& thread, Nanos now) const;
   bool IsAlone(Nanos until) const { return until < burst_.until && burst_.stirrings == 0; }
   void SetTimer(const ThreadEvent& event);

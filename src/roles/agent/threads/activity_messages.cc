@@ -8,8 +8,6 @@ namespace ripplemap::threads {
 namespace {
 
 constexpr size_t kMostIdlePlaces = 8;
-// A caller with less time left may do without the reply, and so be quicker than the work on it would be.
-constexpr Nanos kPatience = 50'000'000;
 
 }  // namespace
 
@@ -45,6 +43,7 @@ void Activity::ReadInBurst(const Thread& thread, const std::shared_ptr<Input>& i
     // The burst's own call has drawn this reply, so it is nothing new.
     if (thread.roused > burst_.began && Coincide(thread.roused, input->arrived)) --burst_.stirrings;
     input->came_at_once = true;
+    burst_.rested = false;
     burst_.input = input;
   } else {
     burst_.until = 0;
@@ -68,23 +67,34 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
   const bool woke = Coincide(roused, input->arrived) && sleep.began < input->arrived;
   const bool is_own = call != nullptr && call->sender == ActorOf(read) && !actor.HandlesAnother(input);
   // A reply can come before its caller sleeps. The socket's earlier calls tell whether it would have.
-  bool blocked = is_own && call->blocks && actor.last_sent == call->sent && call->sent <= input->arrived &&
-                 read.time - input->arrived < kBriefRun;
+  bool blocked = is_own && call->patience != 0 && actor.last_sent == call->sent &&
+                 call->sent <= input->arrived && read.time - input->arrived < kBriefRun;
   if (woke) {
-    const bool in_job = is_own && sleep.inside && (sleep.kind == kSleepsOnOneFile || sleep.IsPoll());
-    thread.TakeUp(input, SoleAfter(sleep, roused, in_job));
-    blocked = in_job && sleep.kind == kSleepsOnOneFile && sleep.deadline > roused + kPatience;
-    if (is_own && read.goroutine == 0) call->blocks = blocked;
+    const bool on_socket = sleep.socket == read.object;
+    blocked = is_own && sleep.inside && on_socket;
+    if (is_own) call->patience = blocked ? sleep.deadline - sleep.began : 0;
+    thread.TakeUp(input, SoleAfter(sleep, roused, blocked || (is_own && sleep.inside && sleep.IsPoll())));
+    thread.rested = false;
+    input->awaited_until = thread.first_deadline;
   } else if (thread.input != input) {
     thread.TakeUp(input);
+    thread.rested = false;
   }
+  if (call == nullptr || !input->request) {
+    actor.input = input;
+    return woke;
+  }
+
+  const Nanos watchdog = input->request->watchdog > input->arrived ? input->request->watchdog : kNever;
   if (read.goroutine != 0) {
-    auto& goroutine = static_cast<Goroutine&>(actor);
-    const bool found_empty = std::exchange(goroutine.awaited, 0) == read.object;
-    blocked = is_own && (found_empty || actor.last_sent == call->sent);  // Go has no read that doesn't block
-    goroutine.input = input;
+    // Go has no read that doesn't block. Its deadline is among the process's timers, and can't be told.
+    const bool found_empty = std::exchange(static_cast<Goroutine&>(actor).awaited, 0) == read.object;
+    blocked = is_own && (found_empty || actor.last_sent == call->sent);
+    actor.input = input;
+    input->deadline = watchdog;
+  } else if (blocked) {
+    input->deadline = input->awaited_until = std::min(watchdog - call->sent, call->patience) + call->sent;
   }
-  thread.last_read = read.time;
   if (blocked && actor.handles) input->blocked_reader = actor.handles->reader_blocked = true;
   return woke;
 }
@@ -96,8 +106,7 @@ void Activity::ReadRequest(const ThreadEvent& read, const std::shared_ptr<Input>
   input->request->taken_over = taken_over_;
   // A loop is found in its poll. A pool's thread may have waited for locks since it left its place.
   const uint64_t between = std::exchange(thread.least_deep_since_answer, 0);
-  const uint64_t place =
-      thread.sleep.IsPoll() || thread.sleep.kind == kSleepsOnOneFile ? thread.sleep.stack : between;
+  const uint64_t place = thread.sleep.IsPoll() ? thread.sleep.stack : between;
   auto& places = thread.idle_places;
   if (between == 0 || std::ranges::find(places, place) != places.end()) return;
   if (places.size() == kMostIdlePlaces) places.erase(places.begin());
@@ -118,7 +127,7 @@ Ground Activity::GroundOf(const Thread& thread, const Actor& actor, Nanos now) c
   if (burst_.input == thread.input && IsAlone(now + kTimerMargin)) return Ground::kFirm;
   if (now < thread.sole.until && !HasRival(*input)) return thread.sole.ground;
   const bool in_order = input->blocked_reader && actor.handles == input->request;
-  return in_order && !input->request->TimerSpans(input->arrived) ? Ground::kJob : Ground::kNone;
+  return in_order && now + kTimerMargin < input->deadline ? Ground::kJob : Ground::kNone;
 }
 
 Step Activity::Send(const ThreadEvent& send) {
@@ -133,22 +142,25 @@ Step Activity::Send(const ThreadEvent& send) {
     if (RequestOf(thread.input) == RequestOf(actor.input) && thread.input->arrived >= actor.input->arrived) {
       actor.input = thread.input;
     } else {
+      if (thread.input && RequestOf(thread.input) != RequestOf(actor.input)) thread.input->strayed = true;
       thread.TakeUp(actor.input);
+      thread.rested = send.time - actor.input->arrived > kBriefRun;
     }
   }
   Stir(thread.input, send.time);
-  return {thread.input, GroundOf(thread, actor, send.time)};
+  return {thread.input, GroundOf(thread, actor, send.time), thread.rested};
 }
 
 Step Activity::SendFirst(const ThreadEvent& send, const Call& dial) {
   if (dial.sent < burst_.began) burst_.until = 0;  // the handshake's end came from outside
   const std::shared_ptr<Input>& dialler = dial.step.input;
   Step step = Send(send);
-  if (step.input == dialler) return {dialler, std::max(step.ground, dial.step.ground)};
+  if (step.input == dialler) return step.ground > dial.step.ground ? step : dial.step;
   Thread& thread = Find(send.thread);
   if (ActorIn(send, thread).HandlesAnother(dialler) || (step.input && !IsOpen(RequestOf(dialler))))
     return step;
   thread.TakeUp(dialler);
+  thread.rested = true;
   return dial.step;
 }
 

@@ -32,7 +32,7 @@ struct Request {
   bool has_calls = false;
   bool abandoned = false;       // no answer can follow
   bool muddled = false;         // another request may have overlapped it, or events were lost
-  bool reader_blocked = false;  // its reader has slept on a call's socket
+  bool reader_blocked = false;  // its reader has slept for a call
 
   Nanos answered = kNever;
   Nanos last_answered = kNever;  // when the answer's last piece was sent
@@ -53,12 +53,11 @@ struct Request {
     Nanos at = 0;
   };
   std::array<Stir, 2> stirs;
-  // Of the timers that it had other threads set, and that have fired: the first setting and the last firing.
-  Nanos timer_set = kNever;
-  Nanos timer_fired = 0;
+  Nanos watchdog = kNever;  // the next deadline that it has had another thread than its reader take
 
+  // Whether its handler has left the job if it waits for that socket. It may read a body before its calls.
+  bool EndsByReading(uint64_t awaited) const { return has_calls && awaited == socket; }
   bool IsOpen() const { return (answered == kNever || provisional) && !abandoned; }
-  bool TimerSpans(Nanos instant) const { return timer_set < instant && instant < timer_fired; }
 };
 
 // What shows that nothing but one input could have set a send off. A chain has its weakest step's ground.
@@ -72,6 +71,8 @@ enum class Ground : uint8_t {
 struct Step {
   std::shared_ptr<Input> input;  // may be null
   Ground ground = Ground::kNone;
+  // The work on the input slept before the send. If that was until a fixed time, a late input would not show.
+  bool rested = false;
 };
 
 // A message that a process has read: a request, or a reply with all its pieces.
@@ -82,6 +83,8 @@ struct Input {
   Nanos arrived = 0;                 // of the latest piece
   bool blocked_reader = false;       // the request's reader made the call, and slept on its socket alone
 
+  Nanos deadline = 0;       // of that sleep, or of the request's watchdog
+  Nanos awaited_until = 0;  // had it not come, no timer could have let the request go on before then
   bool overlapped = false;  // other requests' calls were open on its socket, and may have been answered first
   // It came before the process slept again, so it shares the ground of what set its call off, and has none
   // itself.
@@ -90,6 +93,7 @@ struct Input {
   // What the walk back from an answer found.
   bool linked = false;
   Ground ground = Ground::kNone;
+  bool rested = false;   // at any step from here on
   bool strayed = false;  // it led to another request's answer, so its call may be that one's
 };
 

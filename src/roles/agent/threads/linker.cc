@@ -11,6 +11,8 @@ constexpr uint32_t kPing = 17;
 constexpr uint32_t kWindowUpdate = 13;
 constexpr uint32_t kAlert = 2;
 constexpr std::array<uint32_t, 3> kOverheads = {0, 22, 29};
+constexpr uint32_t kLeastServerHello = 600;  // with a certificate
+constexpr uint32_t kLeastTicket = 64;
 
 // A call that begins this long after the answer is no longer the request's.
 constexpr Nanos kAfterwork = 1'000'000'000;
@@ -25,6 +27,9 @@ constexpr uint64_t kEventsBetweenTrims = 4096;
 constexpr Nanos kNanosInMicro = 1000;
 
 bool IsAlert(uint32_t bytes) { return bytes == kAlert + kOverheads[1] || bytes == kAlert + kOverheads[2]; }
+
+// Whether it may be a goodbye, and can't be a ticket.
+bool IsShort(uint32_t bytes) { return bytes != 0 && bytes < kLeastTicket; }
 
 // The request that came on the socket itself, if `input` is one.
 Request* OwnRequest(const std::shared_ptr<Input>& input) {
@@ -42,6 +47,7 @@ void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
   request.closed = request.in_program_order || RequestOf(answer.input) == &request;
   NoteSend(request, now);
   Ground ground = answer.ground;
+  bool rested = answer.rested;
   for (Input* reply = answer.input.get(); reply != nullptr; reply = reply->call.input.get()) {
     if (reply->request.get() != &request) {
       reply->strayed = true;
@@ -49,7 +55,9 @@ void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
     }
     reply->linked = true;
     reply->ground = reply->came_at_once ? Ground::kNone : ground;
+    reply->rested = rested;
     ground = std::min(ground, reply->call.ground);
+    rested |= reply->call.rested;
   }
 }
 
@@ -61,8 +69,11 @@ Witness WitnessOf(const Input& reply, Nanos read) {
   }
   if (reply.overlapped && reply.strayed) return Witness::kUnknown;
   const bool in_order = reply.blocked_reader && request.in_program_order;
-  const bool by_job = reply.ground == Ground::kJob || (in_order && !request.TimerSpans(reply.arrived));
-  if (reply.ground == Ground::kFirm || (by_job && *request.taken_over < read - kDistrust))
+  // A later sleep may absorb any delay that a timeout would end.
+  const bool is_awaited = reply.awaited_until - kTimerMargin > request.answered;
+  Ground ground = reply.rested && !is_awaited ? Ground::kNone : reply.ground;
+  if (in_order && is_awaited) ground = std::max(ground, Ground::kJob);
+  if (ground == Ground::kFirm || (ground == Ground::kJob && *request.taken_over < read - kDistrust))
     return Witness::kReleased;
   return reply.linked || in_order ? Witness::kLinked : Witness::kUnknown;
 }
@@ -205,9 +216,11 @@ void Linker::Answer(Process& process, Socket& socket, const ThreadEvent& send, c
   }
   if (answered == open.end()) return;
   Request& request = **answered;
-  if (request.provisional && request.answered != kNever && (!request.has_calls || IsAlert(send.bytes)))
+  if (request.provisional && request.answered != kNever && (!request.has_calls || IsShort(send.bytes)))
     return;
-  request.provisional &= !request.has_calls;
+  request.provisional &=
+      !request.has_calls && !IsShort(send.bytes) && name - socket.first_answer >= kLeastServerHello;
+  if (socket.turns == 1) socket.first_answer = name;
   if (!request.provisional) process.activity.NoteAnswer(send, request);
   WalkBack(step, request, name, send.time);
   if (!request.provisional) open.erase(answered);
@@ -259,12 +272,12 @@ void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send)
 
 void Linker::BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived) {
   const Nanos last = socket.input ? socket.input->arrived : 0;
-  const bool blocks = std::exchange(socket.replied, {}).blocks;
+  const Nanos patience = std::exchange(socket.replied, {}).patience;
   if (!socket.calls.empty()) {
     socket.replied = std::move(socket.calls.front());
     socket.calls.erase(socket.calls.begin());
   }
-  socket.replied.blocks = blocks;
+  socket.replied.patience = patience;
   socket.pieces = 0;
   const Step& step = socket.replied.step;
   const Request* request = RequestOf(step.input);

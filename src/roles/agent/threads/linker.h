@@ -61,6 +61,7 @@ class Linker {
   struct Socket {
     std::shared_ptr<Input> input;  // the latest request or reply
     bool sent_last = false;
+    uint32_t first_answer = 0;
     uint32_t turns = 0;                                         // of a client, as far as they were seen
     absl::InlinedVector<std::shared_ptr<Request>, 1> requests;  // that await their answers
     absl::InlinedVector<Call, 1> calls;                         // that await their replies

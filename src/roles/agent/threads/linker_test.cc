@@ -37,7 +37,10 @@ class LinkerTest : public testing::Test {
   void Sleep(uint32_t thread, SleepKind how, uint64_t stack, double timeout_ms = 0) {
     if (timeout_ms != 0)
       Add(thread, kThreadSetsAlarm, {.instant = now_ + static_cast<Nanos>(timeout_ms * 1e6), .stack = stack});
-    Add(thread, kThreadSleeps, {.stack = stack, .how = static_cast<uint8_t>(how)});
+    Add(thread, kThreadSleeps,
+        {.object = how == kSleepsOnOneFile ? last_sent_[thread] : 0,
+         .stack = stack,
+         .how = static_cast<uint8_t>(how)});
   }
   void Idle(uint32_t thread) { Sleep(thread, kSleepsOnFutex, kPool); }
   void Loop(double timeout_ms = 0) { Sleep(kMain, kSleepsInEpoll, kPool, timeout_ms); }
@@ -51,7 +54,7 @@ class LinkerTest : public testing::Test {
          .bytes = bytes,
          .how = static_cast<uint8_t>(socket < kB ? kTcpServer : kTcpClient)});
   }
-  void Send(uint32_t thread, uint64_t socket) { Use(thread, kSocketSends, socket); }
+  void Send(uint32_t thread, uint64_t socket) { Use(thread, kSocketSends, last_sent_[thread] = socket); }
   void Read(uint32_t thread, uint64_t socket) { Use(thread, kSocketReads, socket); }
   // After 3 ms a message wakes the thread.
   void Receive(uint32_t thread, uint64_t socket) {
@@ -86,6 +89,7 @@ class LinkerTest : public testing::Test {
   uint32_t gaps_ = 0;
   uint16_t place_ = 0;
   uint64_t goroutine_ = 0;
+  std::map<uint32_t, uint64_t> last_sent_;  // by thread: the socket on which it sleeps
   std::map<uint32_t, CallTrace> rows_;
 };
 
@@ -118,10 +122,41 @@ TEST_F(LinkerTest, AHandlerThatSoonGivesUpMayBeQuickerWithoutTheReply) {
   EXPECT_EQ(WitnessOf(kB), kLinked);
 }
 
+TEST_F(LinkerTest, ALaterSleepAbsorbsADelayThatATimeoutEnds) {
+  KeepBusy();
+  BeginInPool();
+  Send(kMain, kB);
+  Sleep(kMain, kSleepsOnOneFile, kDeep, 100);
+  Receive(kMain, kB);
+  Block(kMain, kC);
+  Sleep(kMain, kSleepsForTime, kDeep, 200);
+  Pass(200);
+  Wake(kMain);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kLinked);
+  EXPECT_EQ(WitnessOf(kC), kReleased);
+}
+
+TEST_F(LinkerTest, ACallThatLeadsToAnotherHandlersAnswerIsNotIgnored) {
+  goroutine_ = 0xc000;
+  BeginInLoop();
+  Send(kMain, kClient);
+  goroutine_ = 0xd000;
+  Send(kMain, kB);
+  goroutine_ = 0xe000;
+  Read(kHelper, kOtherClient);
+  goroutine_ = 0xd000;
+  Read(kMain, kB);
+  goroutine_ = 0xe000;
+  Send(kMain, kOtherClient);
+  EXPECT_EQ(WitnessOf(kB), kUnknown);
+}
+
 TEST_F(LinkerTest, AHandlerThatWaitsForTheNextRequestHasLeftItsJob) {
   Sleep(kMain, kSleepsOnOneFile, kPool);
   Receive(kMain, kClient);
   Block(kMain, kB);
+  last_sent_[kMain] = kClient;
   Sleep(kMain, kSleepsOnOneFile, kPool);
   Pass(500);
   Wake(kMain);
@@ -420,7 +455,7 @@ TEST_F(LinkerTest, OverlappingRequestsGetTheirOwnAnswers) {
 
 TEST_F(LinkerTest, OnlyAConnectionsSecondTurnMayBeginWithTickets) {
   BeginInLoop();
-  Send(kMain, kClient);
+  Add(kMain, kSocketSends, {.object = kClient, .name = UINT32_MAX - 900, .how = kTcpServer});
   for (const uint64_t callee : {kB, kC}) {
     Receive(kMain, kClient);
     Send(kMain, kClient);
@@ -429,6 +464,16 @@ TEST_F(LinkerTest, OnlyAConnectionsSecondTurnMayBeginWithTickets) {
   }
   EXPECT_EQ(WitnessOf(kB), kReleased);
   EXPECT_EQ(WitnessOf(kC), kUnknown);
+}
+
+TEST_F(LinkerTest, NoTicketsFollowAShortGreeting) {
+  BeginInLoop();
+  Send(kMain, kClient);
+  Receive(kMain, kClient);
+  Send(kMain, kClient);
+  Block(kMain, kB);
+  Send(kMain, kClient);
+  EXPECT_EQ(WitnessOf(kB), kUnknown);
 }
 
 TEST_F(LinkerTest, PingsAreNoAnswers) {
@@ -452,7 +497,10 @@ TEST_F(LinkerTest, AGoroutineKeepsItsRequestOnAnyThread) {
   Use(kMain, kSocketIsEmpty, kB);
   Pass(3);
   Read(kHelper, kB);
-  Pass(20);
+  Pass(10);
+  Wake(kWorker, kHelper);
+  Idle(kHelper);
+  Pass(10);
   Send(kWorker, kClient);
   EXPECT_EQ(WitnessOf(kB), kReleased);
 }

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <numeric>
 
+#include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/bpf_map.h"
 #include "roles/agent/kernel/detour.h"
 #include "threads.skel.h"
@@ -32,6 +33,7 @@ ThreadHooks::ThreadHooks(Reader reader)
       ring_(nullptr, ring_buffer__free),
       free_places_(kFollowedPlaces) {
   if (!skeleton_) CheckSystem(-1, "opening the BPF programs that follow threads");
+  skeleton_->rodata->tick_ns = KernelTick() * kNanosPerMicro;
   RunWithDetour([&] {
     CheckSystem(ThreadSkeleton__load(skeleton_.get()), "loading the BPF programs that follow threads");
   });

@@ -12,10 +12,11 @@ enum {
 
 // Each kind's comment names the fields that it sets, besides those that all have.
 enum ThreadEventKind {
-  kThreadSleeps,     // `stack`, and a SleepKind in `how`. A wait for a disk is no sleep
+  kThreadSleeps,     // `stack`, a SleepKind in `how`, and a lone socket in `object`. A disk's wait is none
   kThreadSetsAlarm,  // for the sleep that it is about to begin: `stack` and `instant`
-  kThreadIsWoken,    // the same as for its sleep, and `waker` if a thread of its process meant to wake it
-  kThreadRuns,       // a clock tick found it in its own code
+  kThreadIsWoken,  // `stack` and `how` as for its sleep, and `waker` if a thread of its process meant to wake
+                   // it
+  kThreadRuns,     // a clock tick found it in its own code
   kThreadEnds,
   kTimerIsSet,  // a timerfd or a signal's timer: `object` and `instant`
   // These have the socket's inode in `object`, a SocketKind in `how`, and `goroutine`.
@@ -32,7 +33,7 @@ enum ThreadEventKind {
 };
 
 enum SleepKind {
-  kSleepsOnOneFile,  // in a read, or in a poll of one descriptor
+  kSleepsOnOneFile,  // in a read, or in a poll of one socket
   kSleepsOnFiles,
   kSleepsInEpoll,
   kSleepsOnFutex,

@@ -32,6 +32,7 @@ struct sock {
   struct sock_common __sk_common;
   struct socket* sk_socket;
   struct sk_buff_head sk_receive_queue;
+  long sk_rcvtimeo;
   uint32_t sk_max_ack_backlog;
   uint16_t sk_protocol;
   uint16_t sk_type;

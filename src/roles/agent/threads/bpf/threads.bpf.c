@@ -18,6 +18,7 @@ struct {
   __type(value, uint32_t);
 } followed SEC(".maps");
 
+const volatile int64_t tick_ns;  // fixed before loading
 struct FollowedPlace places[kFollowedPlaces];
 uint8_t hints[kFollowedHints];  // all zero unless every hook is attached
 
@@ -218,6 +219,25 @@ SEC("tp_btf/sched_switch") int on_switch(const uint64_t* arguments) {
   struct ThreadEvent event = {.thread = task->pid, .place = place, .how = KindOfSleep(&call)};
   event.kind = state & kDead ? kThreadEnds : kThreadSleeps;
   event.stack = call.stack;
+  if (event.kind == kThreadEnds || event.how != kSleepsOnOneFile) return Report(&event);
+
+  uint32_t descriptor = call.arguments[0];
+  if (!Reads(call.number))
+    bpf_probe_read_user(&descriptor, sizeof descriptor, (const void*)call.arguments[0]);
+  const struct Target target = TargetOf(task, descriptor, false);
+  const struct sock* socket = target.socket;
+  if (socket) event.object = target.object;
+  if (!Reads(call.number)) {
+    if (!socket) event.how = kSleepsOnFiles;  // it may stand for many, as an epoll's does
+    return Report(&event);
+  }
+  const long ticks = BPF_CORE_READ(socket, sk_rcvtimeo);
+  if (ticks > 0 && ticks < INT32_MAX) {
+    struct ThreadEvent alarm = event;
+    alarm.kind = kThreadSetsAlarm;
+    alarm.instant = bpf_ktime_get_ns() + ticks * tick_ns;
+    Report(&alarm);
+  }
   return Report(&event);
 }
 
