@@ -43,6 +43,7 @@ A rare wrong witness picks out the very calls that mislead, so no test on those 
 | --- | --- |
 | `kReleased` counts only if a tenth of the calls are linked, and a fifth are closed | background calls that now and then stray into a request |
 | and only if at most one reply is ignored for every ten that are linked | answers that another thread flushes, and so often overtake the reply |
+| and only if no other call of the request is out and ends before the answer | a best-effort call whose timeout ends before a parallel query does. A reviewer found this on Go and Java |
 | No bet is made unless shams look unheld 15 points more often than marks, and 2.5 times as often | a small flaw that would win slowly |
 | At least three marks won, no more lost than half of what the shams forecast, and hardly any are missing | any choice of trials that sees the coin |
 
@@ -59,10 +60,10 @@ The coin can't change those. The due time is known only to some tens of microsec
 
 A **way** begins at any call of M's to D, and leads to M's answer. That answer is a reply at M's client, whose own row leads on. A way needs no coin, so unheld traffic finds the chains, and only then are marks asked for.
 
-Each chain of services is one test, with a tally for each step. A step's trial counts only if the way was prompt at every other step, in a kind that has a margin. Every step must reach the full threshold.
+Each chain of services is one test, with a tally for each step. A step's trial counts only if the way passed every other step: it was prompt there, or linked as most of its kind are, and that kind has a margin. Every step must reach the full threshold.
 
 - If a step doesn't wait, then its coin moves nothing above it, and it came after everything below it. So the coin doesn't choose its own trials, and that step's tally is a valid bet. One such step is enough to stop the edge.
-- The steps are won on the same population of ways, and most marks won at each. We take that for a wait from end to end. It is no theorem: two steps could each be awaited in a different half of the ways.
+- The steps are won on the same population of ways, and most marks won at each. We take that for a wait from end to end. It is no theorem: two steps could each be awaited in a different half of the ways. Their marks would then lose half of the time, unless the links mislead at both.
 - Several ways of one chain can reach one reply, as when M makes two queries. Its coin counts once.
 
 ### Steps that can't be held

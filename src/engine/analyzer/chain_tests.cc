@@ -45,10 +45,10 @@ class ChainTests::Climb {
     // Several ways of one chain can lead to one reply, whose coin must count once.
     uint64_t hash = 0;
     for (const ServiceId service : way.chain) hash = Scatter(hash + service + 1);
-    const uint64_t bit = way.slow == 0 ? uint64_t{1} << Scatter(hash + step.reply.second) % 64 : 0;
+    const uint64_t bit = way.stops == 0 ? uint64_t{1} << Scatter(hash + step.reply.second) % 64 : 0;
     const bool is_first = (bit & ~std::exchange(kept.chains[place], kept.chains[place] | bit)) != 0;
-    way.Add(step.callee, is_first ? step.bet : StepBet(), step.prompt);
-    way.linked &= step.linked;
+    way.Add(step.callee, is_first ? step.bet : StepBet(), step.passes);
+    way.linked &= step.traced;
     way.answer = step.answer.second;
     if (step.answers && step.caller != step.callee && step.caller != way.chain.front()) Count(way, step);
     if (step.client == kNoHost || !way.GoesOn()) return;
@@ -108,7 +108,7 @@ class ChainTests::Climb {
 
   // A mark wins only by a message that is itself shown to be an answer.
   void Count(const Way& way, const Step& last) {
-    if (!way.linked && std::popcount(way.slow) > 1) return;
+    if (!way.linked && std::popcount(way.stops) > 1) return;
     Bets& bets = bets_[{last.caller, way.chain}];
     for (size_t i = 0; i < way.bets.size(); ++i) {
       const StepBet& bet = way.bets[i];
@@ -116,7 +116,7 @@ class ChainTests::Climb {
       if (way.Tests(i)) bets.steps[i].Add({.odds = bet.odds, .marked = bet.marked}, level);
     }
     bets.links.set_linked(bets.links.linked() + (way.linked && last.shown ? 1 : 0));
-    bets.links.set_prompt(bets.links.prompt() + (way.slow == 0 ? 1 : 0));
+    bets.links.set_prompt(bets.links.prompt() + (way.stops == 0 ? 1 : 0));
   }
 
   HostId host_;

@@ -205,6 +205,11 @@ TEST_F(Chains, ALinkBeforeLongWorkIsOnlyTracedAndGetsNoMarks) {
   EXPECT_THAT(Wished(kApp, kFront), IsEmpty());
 }
 
+TEST_F(Chains, AReplyThatIsLinkedOnlyNowAndThenIsNotTraced) {
+  Run([&] { ServeAfter(5000, Happens(0.3) ? kLinked : kUnknown); });
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
 TEST_F(Chains, AnAnswerThatKeepsStepWithAReplyIsExposedByItsMarks) {
   Run([&] { Serve({.answered = 1300, .calls = {Due(1000, kReleased)}}); }, 200);
   EXPECT_FALSE(steps_[kFront].IsAhead(kStore));
@@ -331,6 +336,23 @@ TEST_F(Chains, OnlyAServiceWithFewRequestsIsAConsumer) {
   });
   EXPECT_TRUE(Depends(kFront, kStore));
   EXPECT_FALSE(Depends(kSide, kStore));
+}
+
+TEST_F(Chains, AWitnessOfABlockingCallBesideASlowerOneProvesNothing) {
+  Run([&] {
+    const Call slower{.callee = kNames, .called = 50, .replied = 20'000};
+    Serve({.answered = 20'200, .calls = {slower, Due(1000, kReleased)}});
+  });
+  EXPECT_FALSE(Depends(kFront, kStore));
+}
+
+TEST_F(Chains, ACalleeIsNotIgnoredWhileOneOfItsRepliesComesInTime) {
+  Run([&] {
+    std::vector<Call> calls(9, {.called = 1100, .replied = 2000});
+    calls.insert(calls.begin(), {.witness = kUnknown});
+    Serve({.answered = 1500, .calls = calls});
+  });
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
 }
 
 TEST_F(Chains, ACallIsIgnoredOnlyIfAllOfTheAnswerLeavesFirst) {

@@ -189,6 +189,7 @@ class LinkedCalls::Join {
     LinkCounts& counts = counts_[{process, call.callee}];
     counts.calls += call.row.call == Carrier::kUnix ? 1 : 0;
     ++counts.rows;
+    counts.in_time += call.row.replied <= call.row.answered || continued_.contains(call.row.answer) ? 1 : 0;
     counts.closed += call.row.closed ? 1 : 0;
     counts.linked += call.linked() ? 1 : 0;
     counts.overtaken += call.row.witness == Witness::kIgnored && call.row.called < call.row.answered ? 1 : 0;
@@ -225,13 +226,13 @@ class LinkedCalls::Join {
     InsertOnce(step.caller, link.callers);
     link.untried += call.wants_marks ? 1 : 0;
     if (call.row.witness == Witness::kIgnored && call.row.request == Carrier::kNetwork &&
-        !continued_.contains(call.row.answer))
+        link.habit.IsIgnored())
       ++link.ignored;
     step.reply = {call.row.call, call.row.reply};
     step.callee = call.callee;
     step.bet = call.bet;
-    step.prompt = call.prompt;
-    step.linked = call.linked() && link.habit.IsLinked() && !link.habit.kind(call.kind).IsRefuted();
+    step.passes = call.passes;
+    step.traced = call.traced;
     step.answers |= link.habit.LeadsToAnswers();
     step.shown |= step.answers && call.row.closed;
     steps_.push_back(step);

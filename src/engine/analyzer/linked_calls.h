@@ -27,8 +27,8 @@ class LinkedCalls {
     ServiceId callee = kNoService;
     HostId client = kNoHost;  // that got the answer, if it may have a step of its own
     StepBet bet;
-    bool prompt = false;
-    bool linked = false;
+    bool passes = false;  // these two are as in LinkedCall
+    bool traced = false;
     bool answers = false;  // the message that it leads to may end a chain. No hold can change this
     bool shown = false;    // that very message is shown to be an answer
   };

@@ -12,6 +12,7 @@ constexpr double kMostLostForEachPrompt = 0.4;
 constexpr float kLeastShareClosed = 0.2;  // of the calls, like the next
 constexpr float kLeastShareLinked = 0.1;
 constexpr float kMostOvertakenForEachLinked = 0.1;
+constexpr float kMostShareInTime = 0.03;  // of the rows
 constexpr float kFewestCalls = 5;
 constexpr float kWonForEachLost = 4;
 constexpr float kLostForEachWon = 2;
@@ -26,9 +27,10 @@ constexpr float kMostCalls = 2000;
 
 }  // namespace
 
-void CallKind::AddUnheld(float hold_needed) {
+void CallKind::AddUnheld(float hold_needed, bool linked) {
   const float kept = unheld_ < kMostCalls ? 1 : 0.5;
   unheld_ = kept * unheld_ + 1;
+  linked_ = kept * linked_ + (linked ? 1.F : 0.F);
   for (uint32_t lane = 0; lane < kHoldLengths; ++lane)
     prompt_[lane] = kept * prompt_[lane] + (hold_needed <= static_cast<float>(HoldOfLane(lane)) ? 1.F : 0.F);
 }
@@ -64,7 +66,7 @@ double CallKind::Score(uint32_t hold_us, bool looks_unheld) const {
 
 bool CallKind::IsBorneOut() const { return won_ >= kWonForEachLost * std::max(lost_, 1.F); }
 
-bool CallKind::IsRefuted() const { return lost_ >= kLostForEachWon * (won_ + 1); }
+bool CallKind::IsLinked() const { return linked_ > unheld_ / 2 && lost_ < kLostForEachWon * (won_ + 1); }
 
 bool CallKind::IsUndecided() const {
   return won_ + lost_ < kMarksToDecide && PromptShare(kLongestHoldUs) > kLeastMargin;
@@ -73,7 +75,7 @@ bool CallKind::IsUndecided() const {
 void Habit::Add(const LinkCounts& more) {
   const float kept = counts_.calls < kMostCalls ? 1 : 0.5;
   for (const auto count : {&LinkCounts::calls, &LinkCounts::rows, &LinkCounts::closed, &LinkCounts::linked,
-                           &LinkCounts::overtaken})
+                           &LinkCounts::in_time, &LinkCounts::overtaken})
     counts_.*count = kept * counts_.*count + more.*count;
 }
 
@@ -83,6 +85,10 @@ bool Habit::LeadsToAnswers() const {
 
 bool Habit::IsLinked() const {
   return counts_.linked >= std::max({kFewestCalls, kLeastShareLinked * counts_.calls, counts_.overtaken});
+}
+
+bool Habit::IsIgnored() const {
+  return counts_.rows >= kFewestCalls && counts_.in_time <= kMostShareInTime * counts_.rows;
 }
 
 bool Habit::IsWitnessed() const {

@@ -26,7 +26,7 @@ class CallKind {
   using Key = std::pair<ServiceId, Stage>;
 
   // `hold_needed` is the shortest hold that the call's sequel was prompt enough for.
-  void AddUnheld(float hold_needed);
+  void AddUnheld(float hold_needed, bool linked);
   void AddMark(bool went_on);
 
   // Whether marks and shams differ so much that no small flaw in the links can win the bet.
@@ -36,8 +36,9 @@ class CallKind {
   // Whether holds on these replies have stopped their requests, so that an earlier call's sequel may lead
   // through them.
   bool IsBorneOut() const;
-  // Whether they have mostly failed to.
-  bool IsRefuted() const;
+  // Whether most of them are linked to their answers, and holds have not shown that to mislead. A reply that
+  // nobody waits for is linked only when it happens to be read last.
+  bool IsLinked() const;
   // Whether more marks may yet bear it out, or give it a margin.
   bool IsUndecided() const;
   // Halves the counts of marks, so that a kind which has failed is tried again.
@@ -48,6 +49,7 @@ class CallKind {
   double LostShare() const;
 
   float unheld_ = 0;
+  float linked_ = 0;                          // of those
   std::array<float, kHoldLengths> prompt_{};  // of those, for each length of hold
   float won_ = 0;                             // marks
   float lost_ = 0;
@@ -57,9 +59,10 @@ class CallKind {
 struct LinkCounts {
   float calls = 0;
   float rows = 0;  // whose links lead back to a request
-  // These three are among the rows.
+  // The rest are among the rows.
   float closed = 0;
   float linked = 0;
+  float in_time = 0;    // the reply came before the end of the answer
   float overtaken = 0;  // the answer left between the call and its reply
 };
 
@@ -72,6 +75,8 @@ class Habit {
   bool LeadsToAnswers() const;
   // Whether links lead from their replies to those messages.
   bool IsLinked() const;
+  // Whether next to none of their replies come in time to be waited for.
+  bool IsIgnored() const;
   // Whether Witness::kReleased counts.
   bool IsWitnessed() const;
 

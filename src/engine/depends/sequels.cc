@@ -20,15 +20,18 @@ constexpr float kNoHold = INFINITY;
 
 Offset DueOf(const LinkedCall& call) { return call.row.replied - call.coin.held_us; }
 
+// The pieces of one reply are all held together.
+bool IsPieceOf(const LinkedCall& other, const LinkedCall& call) {
+  return other.row.called == call.row.called && (other.callee == call.callee || other.callee == kNoService);
+}
+
 CallKind::Key KindOf(const LinkedCall& call, std::span<const LinkedCall> calls) {
   const Offset due = DueOf(call);
   const Offset blurred = due - static_cast<Offset>(Scatter(call.row.reply) % kBlurUs);
   const LinkedCall* earlier = nullptr;
   Stage stage = call.row.answered < blurred ? Stage::kAnswered : Stage::kAlone;
   for (const LinkedCall& other : calls) {
-    // The pieces of one reply are all held together.
-    if (other.row.called == call.row.called && (other.callee == call.callee || other.callee == kNoService))
-      continue;
+    if (IsPieceOf(other, call)) continue;
     if (other.row.replied <= call.row.called) {
       if (earlier == nullptr || other.row.replied > earlier->row.replied) earlier = &other;
     } else if (other.row.called < std::max(blurred, call.row.called) && other.row.replied > blurred) {
@@ -39,8 +42,15 @@ CallKind::Key KindOf(const LinkedCall& call, std::span<const LinkedCall> calls) 
   return {earlier != nullptr ? earlier->callee : kNoService, stage};
 }
 
-bool IsReleased(const LinkedCall& call) {
-  return call.row.witness == Witness::kReleased && call.habit->IsWitnessed();
+// A handler that blocks on a call with a timeout, and then on a slower one, never answers later for the
+// first.
+bool IsReleased(const LinkedCall& call, std::span<const LinkedCall> calls) {
+  const auto outlasts = [&](const LinkedCall& other) {
+    return !IsPieceOf(other, call) && other.row.called < call.row.replied &&
+           other.row.replied > call.row.replied && other.row.replied <= call.row.answered;
+  };
+  return call.row.witness == Witness::kReleased && call.habit->IsWitnessed() &&
+         std::ranges::none_of(calls, outlasts);
 }
 
 bool WentOn(const LinkedCall& call, std::span<const LinkedCall> calls) {
@@ -57,9 +67,10 @@ bool WentOn(const LinkedCall& call, std::span<const LinkedCall> calls) {
 void Bet(LinkedCall& call, std::span<const LinkedCall> calls) {
   const CallKind& kind = call.habit->kind(call.kind);
   call.went_on = call.coin.marked && (call.went_on || WentOn(call, calls));
-  const bool follows = !call.went_on && call.hold_needed <= kUsualHoldUs;
-  call.prompt = follows && kind.HasMargin(kUsualHoldUs);
-  call.wants_marks |= follows && !call.prompt && kind.IsUndecided();
+  const bool prompt = call.hold_needed <= kUsualHoldUs;
+  call.traced = call.linked() && call.habit->IsLinked() && kind.IsLinked();
+  call.passes = !call.went_on && (prompt || call.traced) && kind.HasMargin(kUsualHoldUs);
+  call.wants_marks |= !call.went_on && prompt && !call.passes && kind.IsUndecided();
   if (!call.coin.flipped() || !kind.HasMargin(call.coin.hold_us)) return;
   const bool looks_unheld =
       call.coin.marked ? call.went_on : call.hold_needed <= static_cast<float>(call.coin.hold_us);
@@ -76,7 +87,7 @@ void JudgeRequest(std::span<LinkedCall> calls) {
   std::vector<float> onward(calls.size(), kNoHold);
   for (size_t i = calls.size(); i-- > 0;) {
     LinkedCall& call = calls[i];
-    const bool released = IsReleased(call);
+    const bool released = IsReleased(call, calls);
     float as_later = kNoHold;
     call.hold_needed = kNoHold;
     const auto lead_to = [&](Offset output, float beyond) {
@@ -91,7 +102,7 @@ void JudgeRequest(std::span<LinkedCall> calls) {
       const Offset gap = later.row.called - call.row.replied;
       if (gap < 0 || gap > Offset{kLongestHoldUs} || onward[k] == kNoHold) continue;
       const CallKind& kind = later.habit->kind(later.kind);
-      if (IsReleased(later) || kind.IsBorneOut()) {
+      if (IsReleased(later, calls) || kind.IsBorneOut()) {
         lead_to(later.row.called, onward[k]);
       } else {
         later.wants_marks |= !released && kind.IsUndecided();
@@ -121,7 +132,7 @@ HandedCoin CoinOfAnswer(std::span<const LinkedCall> calls) {
 
 void Learn(const LinkedCall& call) {
   CallKind& kind = call.habit->kind(call.kind);
-  call.coin.marked ? kind.AddMark(call.went_on) : kind.AddUnheld(call.hold_needed);
+  call.coin.marked ? kind.AddMark(call.went_on) : kind.AddUnheld(call.hold_needed, call.linked());
 }
 
 }  // namespace ripplemap

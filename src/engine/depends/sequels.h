@@ -40,7 +40,8 @@ struct LinkedCall {
   CallKind::Key kind;
   float hold_needed = 0;     // the shortest that its sequel is prompt enough for
   bool went_on = false;      // of a mark
-  bool prompt = false;       // holds can test this call, and it doesn't speak against a wait
+  bool traced = false;       // it is linked, as such calls usually are
+  bool passes = false;       // it is prompt or traced, holds can test its kind, and its own hold didn't fail
   bool wants_marks = false;  // its kind must be tried, for its own bets or for an earlier call's
   StepBet bet;
 

@@ -8,21 +8,21 @@
 
 namespace ripplemap {
 
-void Way::Add(ServiceId callee, StepBet bet, bool prompt) {
-  slow |= prompt ? 0 : 1U << chain.size();
+void Way::Add(ServiceId callee, StepBet bet, bool passes) {
+  stops |= passes ? 0 : 1U << chain.size();
   chain.push_back(callee);
   bets.push_back(bet);
 }
 
 bool Way::GoesOn() const {
-  return chain.size() < kMostSteps && (linked || slow == 0 || Tests(std::countr_zero(slow)));
+  return chain.size() < kMostSteps && (linked || stops == 0 || Tests(std::countr_zero(stops)));
 }
 
 void PackWays(std::span<const Way> ways, pb::Relay::Ways& packed) {
   packed.mutable_chain()->Assign(ways.front().chain.begin(), ways.front().chain.end());
   for (const Way& way : ways) {
     packed.add_answers(way.answer);
-    packed.add_flaws(way.slow << 1 | (way.linked ? 0 : 1));
+    packed.add_flaws(way.stops << 1 | (way.linked ? 0 : 1));
     for (const StepBet& bet : way.bets)
       packed.add_bets(bet.odds == 0 ? 0 : CellOf({.odds = bet.odds, .marked = bet.marked}, bet.level));
   }
@@ -39,10 +39,10 @@ std::vector<Way> UnpackWays(const pb::Relay::Ways& packed, size_t service_count)
   for (int i = 0; i < packed.answers_size(); ++i) {
     Way& way = ways.emplace_back();
     way.chain = chain;
-    way.slow = packed.flaws(i) >> 1;
+    way.stops = packed.flaws(i) >> 1;
     way.linked = packed.flaws(i) % 2 == 0;
     way.answer = packed.answers(i);
-    if (way.slow >> chain.size() != 0) return {};
+    if (way.stops >> chain.size() != 0) return {};
     while (way.bets.size() < chain.size()) {
       const Tally::Entry entry{*cell++};
       if (entry.cell >> 8 > kTrialMaxOdds || entry.level() > kTopLevel) return {};

@@ -11,7 +11,7 @@
 namespace ripplemap {
 
 // One call's reply, followed up through the answers that it may have held up. Each step is one service's
-// reply to the next. A step's bet counts towards the chain only if all the other steps were prompt, so every
+// reply to the next. A step's bet counts towards the chain only if all the other steps passed it, so every
 // step is tested by its own coin, on the very requests that run from end to end.
 struct Way {
   static constexpr size_t kMostSteps = 7;
@@ -19,13 +19,13 @@ struct Way {
 
   Chain chain;  // the services that sent the replies, from the bottom
   absl::InlinedVector<StepBet, kMostSteps> bets;
-  uint32_t slow = 0;    // a bit for each step that was not prompt
+  uint32_t stops = 0;   // a bit for each step that did not pass it
   bool linked = true;   // at every step
   uint32_t answer = 0;  // the name of the last
 
-  void Add(ServiceId callee, StepBet bet, bool prompt);
+  void Add(ServiceId callee, StepBet bet, bool passes);
   // Whether that step's bet counts.
-  bool Tests(size_t step) const { return bets[step].odds != 0 && (slow & ~(1U << step)) == 0; }
+  bool Tests(size_t step) const { return bets[step].odds != 0 && (stops & ~(1U << step)) == 0; }
   // Whether a further step could add to any count or bet.
   bool GoesOn() const;
 };

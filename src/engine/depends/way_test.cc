@@ -18,7 +18,7 @@ pb::Relay::Ways Packed() {
   return packed;
 }
 
-TEST(Way, ComesBackWholeAndTestsOnlyItsSlowStep) {
+TEST(Way, ComesBackWholeAndTestsOnlyTheStepThatStopsIt) {
   const Way way = UnpackWays(Packed(), kServices).at(0);
   EXPECT_THAT(way.chain, testing::ElementsAre(3, 4));
   EXPECT_EQ(std::tuple(way.answer, way.linked, way.bets[0].level, way.bets[0].marked, way.bets[1].odds),

@@ -132,7 +132,8 @@ std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
   if (spread.BasisOf(from) == Basis::kInferred)
     return " A wait is inferred from other measured waits and the rates of the calls, which is no claim.";
   if (spread.BasisOf(from) != Basis::kNoDelay) return "";
-  return " No delay passed: the answers leave before those calls end. A full queue or pool can still hurt.";
+  return " No delay passed: the answers leave before those calls end. Later requests can still queue behind "
+         "them.";
 }
 
 }  // namespace

@@ -126,7 +126,8 @@ void AddLegend(const auto& answer, Table& table) {
           "possible: calls lead there, and no test has settled it. Its estimates assume that every call is "
           "waited for.");
   explain(answer.no_delay_count() > 0,
-          "no delay passed: the answers leave before those calls end. A full queue or pool can still hurt.");
+          "no delay passed: the answers leave before those calls end. Later requests can still queue behind "
+          "them.");
   explain(true,
           "SHARE is of the caller's requests. GAIN is the ms that they lose for each ms of "
           "delay. ~ is an estimate, the other figures are bounds, and ? is unknown.");

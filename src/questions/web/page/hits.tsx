@@ -32,7 +32,7 @@ export function basisLegend(counts: Counts): Child {
     line("measured", counts.measured_count, "an experiment showed the wait. It doesn't show whether there is a fallback."),
     line("inferred", counts.inferred_count, "it follows from other measured waits, or the kernels traced it. That is no claim."),
     line("possible", counts.possible_count - counts.no_delay_count, "calls lead there, and no test has settled it. Its estimates assume that every call is waited for."),
-    line(NO_DELAY, counts.no_delay_count, "the answers leave before those calls end. A full queue or pool can still hurt."),
+    line(NO_DELAY, counts.no_delay_count, "the answers leave before those calls end. Later requests can still queue behind them."),
     rowCount(counts) > 0 && <p class="more">{GAIN_MEANING} A thicker line has a higher gain, and ~ marks an estimate from the rates of calls.</p>,
   ];
 }
