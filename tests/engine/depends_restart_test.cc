@@ -29,7 +29,7 @@ class MeddledMethod : public ShardedMethod {
 };
 
 TEST(DependsRestart, OpenTestsOutliveRestartsAndNewSplits) {
-  constexpr int kRoundsBetween = 3 * kRoundsInMinute;
+  constexpr int kRoundsBetween = 4;
   const Mesh mesh = Load("tests/engine/chain.json");
   MeddledMethod method(mesh, [](int round, ShardedMethod& shards) {
     if (round % kRoundsBetween == 0) shards.Restart(1 + round / kRoundsBetween / 2 % 3);
@@ -37,11 +37,13 @@ TEST(DependsRestart, OpenTestsOutliveRestartsAndNewSplits) {
   const Outcome outcome = MapTruthfully(mesh, method, 60 * kMinute, {});
   EXPECT_THAT(outcome.Edges("depends"), Contains("front depends disk"));
   int64_t longest_s = 0;
-  for (const auto& [experiment, test] : outcome.tests) {
-    if (test.kind() == "depends")
-      longest_s = std::max(longest_s, test.concluded().seconds() - test.opened().seconds());
+  for (const pb::Edge& edge : outcome.map.edges()) {
+    if (edge.kind() != "depends") continue;
+    EXPECT_EQ(edge.last_confirmed().seconds(), edge.first_confirmed().seconds()) << "its proof was lost";
+    const pb::TestRecord& test = outcome.tests.at(edge.experiment());
+    longest_s = std::max(longest_s, edge.first_confirmed().seconds() - test.opened().seconds());
   }
-  EXPECT_GT(longest_s * ripplemap::kSecond, 3 * kRoundsBetween * ripplemap::kSpanLength);
+  EXPECT_GT(longest_s * ripplemap::kSecond, 2 * kRoundsBetween * ripplemap::kSpanLength);
 }
 
 constexpr int kCorrectedAt = 30 * kRoundsInMinute;

@@ -230,7 +230,8 @@ TEST(Depends, FollowsAChangingGainAndGoesByARecordedTest) {
   const pb::TestRecord& test = outcome.tests.at(outcome.map.removed(0).experiment());
   EXPECT_EQ(test.to(), "audit");
   EXPECT_EQ(test.outcome(), "removed");
-  EXPECT_GE(test.statistic(), test.threshold());
+  EXPECT_EQ(test.grounds(), "unawaited");
+  EXPECT_LT(test.gain().estimate(), 0.01);
 }
 
 }  // namespace

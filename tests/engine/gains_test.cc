@@ -1,6 +1,4 @@
 // Gains that change, end or pass through a queue, in the closed loop.
-#include <gtest/gtest-spi.h>
-
 #include "tests/engine/closed_loop.h"
 #include "tests/engine/sharded_method.h"
 
@@ -54,23 +52,27 @@ TEST(Gains, AnEndedDependencyLeavesHoweverNoisyTheOtherCallsAre) {
 }
 
 // After two hours, all requests go to an endpoint where uneven work follows the audit.
-pb::Edge AuditBeforeUnevenWork(bool waits) {
+pb::Edge AuditBeforeUnevenWork(bool waits, bool ticks = false) {
   Mesh mesh = FrontThatCalls({{{.service = kAudit}}});
   mesh.clients[0].rate = 2;
   std::get<CallsStep>(mesh.clients[0].steps[0]).calls = {
       {.service = kFront, .until_s = 2 * kHour}, {.service = kFront, .endpoint = 1, .from_s = 2 * kHour}};
   mesh.services[kFront].endpoints.push_back(
       {.name = "report", .steps = {CallsStep{{{.service = kAudit, .wait = waits}}}, WorkStep{100, 1}}});
+  if (ticks) {
+    mesh.services[kFront].runtime = Runtime::kLoop;
+    mesh.services[kFront].endpoints.back().steps.emplace_back(BatchStep{20});
+  }
   return DependencyOn("audit", mesh, 48 * kHour);
 }
 
+// No links lead through the tick of an event loop.
 TEST(Gains, ADependencyThatNoTestCanShowAnyMoreStaysAndIsStale) {
-  EXPECT_TRUE(AuditBeforeUnevenWork(true).stale());
+  EXPECT_TRUE(AuditBeforeUnevenWork(true, /*ticks=*/true).stale());
 }
 
-TEST(KnownIssue, AnEndedDependencyStaysIfUnevenWorkFollowsItsCall) {
-  const pb::Edge edge = AuditBeforeUnevenWork(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge.to(), ""), "audit");
+TEST(Gains, AnEndedDependencyLeavesThoughUnevenWorkFollowsItsCall) {
+  EXPECT_EQ(AuditBeforeUnevenWork(false).to(), "");
 }
 
 TEST(Gains, FallWhileTheirCallsGoOn) {
@@ -178,16 +180,11 @@ pb::Edge AfterASmallFall(double rate) {
 }
 
 TEST(Gains, FollowASmallFall) {
-  const pb::Edge edge = AfterASmallFall(12);
-  EXPECT_LE(edge.gain_low(), 0.7);
-  EXPECT_NEAR(edge.gain(), 0.7, 0.1);
-}
-
-// A dozen holds can't show so small a change, so the edge says how far back its average reaches.
-TEST(Gains, SayThatTheyAverageOverAChangeThatWasTooSmallToShow) {
-  const pb::Edge edge = AfterASmallFall(2);
-  ASSERT_GT(edge.gain(), 0.8);
-  EXPECT_LT(std::abs(edge.gain_since().seconds() - edge.first_confirmed().seconds()), 6 * kHour);
+  for (const double rate : {2, 12}) {
+    const pb::Edge edge = AfterASmallFall(rate);
+    EXPECT_LE(edge.gain_low(), 0.7);
+    EXPECT_NEAR(edge.gain(), 0.7, 0.1);
+  }
 }
 
 TEST(Gains, HaveNoEstimateWhereAQueueIsMeasured) {

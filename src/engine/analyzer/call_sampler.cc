@@ -1,16 +1,27 @@
 #include "engine/analyzer/call_sampler.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <cmath>
+#include <cstdlib>
+#include <numeric>
 #include <tuple>
 #include <vector>
+
+#include "engine/depends/exchanges.h"
 
 namespace ripplemap {
 namespace {
 
 // A gain is defined for delays of about this length. It matters only where calls are made side by side.
 constexpr float kShortDelayUs = 2500;
+constexpr Offset kSlowUs = kSecond;
+constexpr float kMemoryOfHabit = 0.999;  // for each call
+constexpr SpanId kLifeOfSlow = 30 * kMinute / kSpanLength;
+// So few calls without a trace are taken to be like the others. The mapper scales the samples up for them.
+constexpr float kFewUntraced = 0.05;
 
 // What the packets show of one reply.
 struct Reply {
@@ -32,6 +43,18 @@ struct Call {
 
 bool IsRequest(const Message& message) {
   return message.turn == TurnKind::kRequest || message.turn == TurnKind::kOpening;
+}
+
+// By peer. The whole span's counts say what share of the messages only go on with a request.
+std::vector<float> RequestsBefore(Offset end, const Channel& channel) {
+  std::vector<float> requests(channel.peers.size());
+  for (const Message& request : channel.requests) {
+    if (request.at >= end) break;
+    const Channel::Peer& peer = channel.peers[request.peer];
+    requests[request.peer] +=
+        1 - static_cast<float>(peer.extra_turns) / static_cast<float>(std::max(peer.requests, 1U));
+  }
+  return requests;
 }
 
 ServiceId SoleServiceOf(uint32_t owner, const HostSpan& span) {
@@ -96,8 +119,21 @@ void FindCriticalPath(std::vector<Call>& calls) {
   }
 }
 
+// Between two calls to one callee, a request may keep step with that one's commits, which swallow a short
+// delay.
+bool MayBeSwallowed(const Call& call, std::span<const Call> calls) {
+  absl::flat_hash_set<ServiceId> earlier;
+  for (const Call& other : calls) {
+    if (other.end <= call.start) earlier.insert(other.reply.service);
+  }
+  return std::ranges::any_of(calls, [&](const Call& other) {
+    return other.start >= call.start && earlier.contains(other.reply.service);
+  });
+}
+
 void Count(std::span<const Call> calls, bool may_be_sure,
            std::map<ServiceId, pb::HostCalls::Sample::Calls>& sums) {
+  constexpr size_t kMostJudged = 32;
   absl::flat_hash_map<ServiceId, float> possible;
   for (const Call& call : calls) {
     pb::HostCalls::Sample::Calls& sum = sums[call.reply.service];
@@ -105,9 +141,10 @@ void Count(std::span<const Call> calls, bool may_be_sure,
     if (call.witness == Witness::kIgnored) continue;
     sum.set_possible(sum.possible() + 1);
     sum.set_likely(sum.likely() + call.passed);
-    sum.set_sure(sum.sure() +
-                 (may_be_sure && call.critical && call.witness == Witness::kReleased ? 1.F : 0.F));
     sum.set_most(std::max(sum.most(), ++possible[call.reply.service]));
+    if (may_be_sure && call.critical && call.witness == Witness::kReleased && calls.size() <= kMostJudged &&
+        !MayBeSwallowed(call, calls))
+      sum.set_sure(sum.sure() + 1);
   }
 }
 
@@ -121,61 +158,169 @@ Offset LastWholeStart(std::span<const CallTrace* const> rows, Offset until) {
 
 }  // namespace
 
+// The part of a span in which one owner's traces and messages are both complete.
+class CallSampler::Window {
+ public:
+  Window(const HostSpan& of, uint32_t its_owner)
+      : span(of), owner(its_owner), until(of.owners[owner].followed_until) {
+    for (const Channel& channel : span.channels) {
+      if (channel.owner != owner) continue;
+      until = std::min(until, channel.recorded_until);
+      (channel.inbound ? served : called).push_back(&channel);
+    }
+    for (const CallTrace& row : span.traces) {
+      if (row.owner != owner || row.called < 0 || row.replied > until) continue;
+      if (row.answered <= until) {
+        rows.push_back(&row);
+      } else {
+        unanswered.insert(row.reply);
+      }
+    }
+    std::ranges::sort(rows, {}, [](const CallTrace* row) { return std::pair(row->answer, row->called); });
+    last_start = LastWholeStart(rows, until);
+    for (const Channel* channel : served) ListReplies(*channel, until, answers);
+    for (const Channel* channel : called) ListReplies(*channel, until, replies);
+  }
+
+  const HostSpan& span;
+  const uint32_t owner;
+  const ServiceId first_service = span.owners[owner].services.front();
+  Offset until;
+  Offset last_start = 0;  // of a request that is sampled
+  std::vector<const Channel*> served;
+  std::vector<const Channel*> called;
+  std::vector<const CallTrace*> rows;        // by answer
+  absl::flat_hash_set<uint32_t> unanswered;  // the replies of the rows whose answers come later
+  Replies answers;
+  Replies replies;
+  // AddTraced() fills these two.
+  absl::flat_hash_set<uint32_t> placed;          // the replies whose requests are known
+  absl::flat_hash_map<ServiceId, float> traced;  // calls, by callee
+};
+
 void CallSampler::Add(const HostSpan& span) {
+  std::erase_if(slow_, [&](const auto& entry) { return std::abs(span.span - entry.second) > kLifeOfSlow; });
   for (uint32_t owner = 0; owner < span.owners.size(); ++owner) {
-    if (span.owners[owner].followed_until > 0 && !span.owners[owner].services.empty()) AddOwner(span, owner);
+    if (span.owners[owner].followed_until == 0 || span.owners[owner].services.empty()) continue;
+    Window window(span, owner);
+    AddTraced(window);
+    AddUntraced(window);
   }
 }
 
-void CallSampler::AddOwner(const HostSpan& span, uint32_t owner) {
-  Offset until = span.owners[owner].followed_until;
-  for (const Channel& channel : span.channels) {
-    if (channel.owner == owner) until = std::min(until, channel.recorded_until);
+void CallSampler::AddTraced(Window& window) {
+  const HostSpan& span = window.span;
+  for (const Channel* channel : window.served) {
+    const std::vector<float> requests = RequestsBefore(window.last_start, *channel);
+    for (size_t peer = 0; peer < requests.size(); ++peer)
+      samples_[channel->service][channel->peers[peer].host].requests += requests[peer];
   }
-  std::vector<const CallTrace*> rows;
-  for (const CallTrace& row : span.traces) {
-    if (row.owner == owner && row.called >= 0 && std::max(row.replied, row.answered) <= until)
-      rows.push_back(&row);
-  }
-  std::ranges::sort(rows, {}, [](const CallTrace* row) { return std::pair(row->answer, row->called); });
-  const Offset end = LastWholeStart(rows, until);
-
-  Replies answers;
-  Replies replies;
-  for (const Channel& channel : span.channels) {
-    if (channel.owner != owner) continue;
-    ListReplies(channel, until, channel.inbound ? answers : replies);
-    if (!channel.inbound) continue;
-    for (const Message& request : channel.requests) {
-      if (request.at < end && IsRequest(request))
-        ++samples_[channel.service][channel.peers[request.peer].host].requests;
-    }
-  }
-
   // No channel lists the requests over a Unix socket, or a consumer's messages. Those that make no call are
   // seen only if their client is followed too.
-  const Reply unlisted{.service = SoleServiceOf(owner, span), .peer = span.host};
+  const Reply unlisted{.service = SoleServiceOf(window.owner, span), .peer = span.host};
   int64_t with_calls = 0;
-  for (auto next = rows.begin(); next != rows.end();) {
+  for (auto next = window.rows.begin(); next != window.rows.end();) {
     const CallTrace& first = **next;
-    const auto begin = std::exchange(next, std::find_if(next, rows.end(), [&](const CallTrace* row) {
-                                       return row->answer != first.answer;
-                                     }));
+    const auto is_anothers = [&](const CallTrace* row) { return row->answer != first.answer; };
+    const auto begin = std::exchange(next, std::find_if(next, window.rows.end(), is_anothers));
+    const std::span<const CallTrace* const> rows(begin, next);
     const bool listed = first.request == Carrier::kNetwork;
-    const auto found = answers.find(first.answer);
-    if (first.called >= end || (listed ? found == answers.end() : unlisted.service == kNoService)) continue;
-    std::vector<Call> calls = CallsOf({begin, next}, replies, span);
-    FindCriticalPath(calls);
+    const auto found = window.answers.find(first.answer);
+    if (listed ? found == window.answers.end() : unlisted.service == kNoService) continue;
+    for (const CallTrace* row : rows) window.placed.insert(row->reply);
+    std::vector<Call> calls = CallsOf(rows, window.replies, span);
+    if (first.closed) FindCriticalPath(calls);
+    for (Call& call : calls) {
+      Habit& habit = habits_[{window.first_service, call.reply.service}];
+      if (first.closed) {
+        habit = {kMemoryOfHabit * habit.calls + 1, kMemoryOfHabit * habit.passed + call.passed};
+      } else {
+        call.passed = habit.share();
+      }
+      window.traced[call.reply.service] += call.start < window.last_start ? 1 : 0;
+    }
+    if (first.called >= window.last_start) continue;
     const Reply& answer = listed ? found->second : unlisted;
     Count(calls, listed && first.closed, samples_[answer.service][answer.peer].calls);
     with_calls += listed ? 0 : 1;
   }
   const int64_t seen_by_clients = std::ranges::count_if(span.traces, [&](const CallTrace& row) {
-    return row.call == Carrier::kUnix && row.unix_server == owner && row.called < end;
+    return row.call == Carrier::kUnix && row.unix_server == window.owner && row.called < window.last_start;
   });
   if (unlisted.service != kNoService && with_calls + seen_by_clients > 0)
     samples_[unlisted.service][span.host].requests +=
         static_cast<float>(std::max(with_calls, seen_by_clients));
+}
+
+void CallSampler::AddUntraced(const Window& window) {
+  struct Request {
+    float start = 0;
+    float end = 0;
+    Sample* sample = nullptr;
+    float calls = 0;  // to the callee at hand
+  };
+  std::vector<Request> requests;
+  for (const Channel* channel : window.served) {
+    for (const Exchange& one : ExchangesOf(*channel, 1)) {
+      if (one.start >= static_cast<float>(window.last_start)) break;
+      requests.push_back({one.start, one.end, &samples_[channel->service][one.peer]});
+      if (std::min<float>(one.end, channel->recorded_until) - one.start > kSlowUs)
+        slow_[{channel->service, one.peer}] = window.span.span;
+    }
+    // A request that began before the span has only its answer here.
+    absl::flat_hash_set<std::pair<uint16_t, uint16_t>> asked;
+    auto request = channel->requests.begin();
+    for (const Message& answer : channel->replies) {
+      for (; request != channel->requests.end() && request->at <= answer.at; ++request)
+        asked.emplace(request->peer, request->connection);
+      if (asked.emplace(answer.peer, answer.connection).second)
+        requests.push_back({-1, static_cast<float>(answer.at),
+                            &samples_[channel->service][channel->peers[answer.peer].host]});
+    }
+    for (auto slow = slow_.lower_bound({channel->service, 0});
+         slow != slow_.end() && slow->first.first == channel->service; ++slow)
+      requests.push_back({-1, Exchange::kNever, &samples_[channel->service][slow->first.second]});
+  }
+  std::ranges::stable_sort(requests, {}, &Request::start);
+
+  for (const Channel* channel : window.called) {
+    const auto found = window.traced.find(channel->service);
+    const float traced = found == window.traced.end() ? 0 : found->second;
+    const float usual_share = habits_[{window.first_service, channel->service}].share();
+    const std::vector<float> by_peer = RequestsBefore(window.last_start, *channel);
+    const float all = std::reduce(by_peer.begin(), by_peer.end());
+    if (all - traced <= kFewUntraced * all) continue;
+    std::vector<Exchange> calls = ExchangesOf(*channel, 1);
+    std::erase_if(calls, [&](const Exchange& call) {
+      return call.start >= static_cast<float>(window.last_start) || call.reply == Exchange::kNoReply ||
+             window.placed.contains(channel->replies[call.reply].name);
+    });
+    // Some of these exchanges may be the handshakes of others.
+    const float weight = std::min((all - traced) / std::max(static_cast<float>(calls.size()), 1.F), 1.F);
+    std::vector<Request*> open;
+    auto next = requests.begin();
+    for (const Exchange& call : calls) {
+      for (; next != requests.end() && next->start <= call.start; ++next) {
+        next->calls = 0;
+        open.push_back(&*next);
+      }
+      std::erase_if(open, [&](const Request* request) { return request->end < call.start; });
+      // Where calls overlap on a connection, any reply since its start may be its own.
+      const float replied = call.overlaps ? call.start : call.end;
+      // Requests that outlast the window need not have the others' habits.
+      const bool is_slow = window.unanswered.contains(channel->replies[call.reply].name);
+      const auto may_wait = [&](const Request* request) { return request->end >= replied; };
+      const float share = weight / std::max(static_cast<float>(std::ranges::count_if(open, may_wait)), 1.F);
+      for (Request* request : open) {
+        if (!may_wait(request)) continue;
+        pb::HostCalls::Sample::Calls& sum = request->sample->calls[channel->service];
+        sum.set_made(sum.made() + share);
+        sum.set_likely(sum.likely() + share * (is_slow ? 1 : usual_share));
+        sum.set_possible(sum.possible() + weight);
+        sum.set_most(std::max(sum.most(), std::ceil(request->calls += weight)));
+      }
+    }
+  }
 }
 
 void CallSampler::Take(pb::HostCalls::Instance& instance) {

@@ -1,7 +1,7 @@
 // Which calls a service's requests wait for, from the traces of the spans in which its threads were followed.
 //
 // A service's clients use different endpoints, so the requests are kept apart by their client's host. A call
-// that has no trace is in no sample. The mapper finds such calls by setting the samples against the counts.
+// that has no trace may be for any request that was open from its start to its reply.
 #pragma once
 
 #include <map>
@@ -23,9 +23,22 @@ class CallSampler {
     std::map<ServiceId, pb::HostCalls::Sample::Calls> calls;
   };
 
-  void AddOwner(const HostSpan& span, uint32_t owner);
+  // Of one service's calls to a callee, in the requests whose links were closed. Both fade.
+  struct Habit {
+    float calls = 0;
+    float passed = 0;
+
+    float share() const { return (passed + 1) / (calls + 1); }
+  };
+  class Window;
+
+  void AddTraced(Window& window);
+  void AddUntraced(const Window& window);
 
   std::map<ServiceId, std::map<HostId, Sample>> samples_;
+  std::map<std::pair<ServiceId, ServiceId>, Habit> habits_;  // by an owner's first service, and the callee
+  // When a request from each client last took so long that it may have been open all through a later window.
+  std::map<std::pair<ServiceId, HostId>, SpanId> slow_;
 };
 
 }  // namespace ripplemap

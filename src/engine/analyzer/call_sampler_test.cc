@@ -75,6 +75,17 @@ TEST_F(Sampling, AHandshakeItsRequestAndThePiecesOfTheReplyAreOneCall) {
   EXPECT_EQ(Sample().calls(0).ShortDebugString(), "callee: 2 made: 1 possible: 1 likely: 1 sure: 1 most: 1");
 }
 
+TEST_F(Sampling, ACallWithoutATraceMayBeForAnyRequestThatWasOpenAllThroughIt) {
+  Call(kStore, 100, 2000, Witness::kUnknown);
+  Call(kStore, 15'000, 25'000, Witness::kUnknown);
+  Call(kStore, 90'000, 92'000, Witness::kUnknown);
+  span_.traces.clear();
+  EXPECT_EQ(Sample().calls(0).possible(), 1);
+  // The calls of a request that takes seconds can come in any later span.
+  span_.channels[0].requests.push_back({.at = 200'000, .connection = 1});
+  EXPECT_EQ(Sample().calls(0).possible(), 4);
+}
+
 TEST_F(Sampling, LeavesOutRequestsThatMayEndAfterTheFollowing) {
   Call(kStore, 100, 2000, Witness::kReleased);
   span_.channels[0].requests.push_back({.at = kSecond - kAnswered / 2});

@@ -5,6 +5,19 @@
 #include <vector>
 
 namespace ripplemap {
+namespace {
+
+// Calls that requests make for themselves come at random, so a fifth of their gaps are under a quarter of the
+// mean. A batch takes time to fill.
+bool AreSpacedOut(std::span<const Exchange> calls, float until) {
+  const float short_gap = until / static_cast<float>(calls.size()) / 4;
+  size_t short_gaps = 0;
+  for (size_t i = 1; i < calls.size(); ++i)
+    short_gaps += calls[i].start - calls[i - 1].start < short_gap ? 1 : 0;
+  return 10 * short_gaps < calls.size();
+}
+
+}  // namespace
 
 float MostWaiters(std::span<const Exchange> requests, std::span<const Exchange> calls, float until) {
   constexpr float kNearlyAll = 0.9;
@@ -36,7 +49,8 @@ float MostWaiters(std::span<const Exchange> requests, std::span<const Exchange> 
   }
   if (replies == 0) return 1;
   const float for_each_request = replies / std::max(static_cast<float>(starts.size()), 1.F);
-  if (for_each_request < kNearlyAll && for_each_request * usually_open > kMostCallsInLatency)
+  if (for_each_request < kNearlyAll && for_each_request * usually_open > kMostCallsInLatency &&
+      AreSpacedOut(calls, until))
     return 1 + at_replies / replies;
   // Some join a call that is under way. Others fill a batch, of which half is usually open.
   const auto beyond = [&](float usual) { return at_replies - usual - kNoise * std::sqrt(usual); };

@@ -25,28 +25,31 @@ constexpr Micros kLongestChain = 2 * kMinute;
 
 // These decide when a gain is stored again. Each such record is kept for good.
 constexpr Micros kPauseBetweenGains = 30 * kSecond;
-constexpr double kClearChange = 0.8;  // as a factor
+constexpr double kClearChange = 0.8;     // as a factor
+constexpr double kLastingChange = 0.93;  // in its place, once the stored gain is this old
+constexpr Micros kOldGain = CallGraph::kMemory + 30 * kMinute;
+constexpr double kSlightRise = 1.05;  // of an upper end, which must stay one
 constexpr double kSlightGain = 0.005;
-// A shard that has started again has lost its samples, so it leaves older gains alone for this long.
+// A shard that has started again has lost its samples, so for this long it widens no older gain.
 constexpr Micros kTimeToSample = 15 * kMinute;
 // An edge has ended once its retest has lasted this long, and its gain is below both of the others.
 constexpr Micros kShortestRetest = kHour;
-constexpr double kLargestEndedGain = 0.1;
-constexpr double kLargestEndedShare = 0.25;  // of what it was
+constexpr double kLargestEndedGain = 0.02;
+constexpr double kLargestEndedShare = 0.1;  // of what it was
 constexpr uint64_t kLostMarksToEnd = 20;
 
 constexpr const char* kHeldReplies = "answers that are due don't leave while a reply is held";
 
-bool IsNews(const Gain& gain, const pb::Edge& edge) {
+bool IsNews(const Gain& gain, const pb::Edge& edge, Micros now) {
   if (gain.has_high() != edge.has_gain_high() || gain.why_no_estimate().empty() != edge.has_gain())
     return true;
-  const auto is_less = [](double one, double other) { return one < kClearChange * other - kSlightGain; };
+  const double change = now - InstantOf(edge.gain_since()) < kOldGain ? kClearChange : kLastingChange;
+  const auto is_less = [&](double one, double other) { return one < change * other - kSlightGain; };
   if (edge.has_gain() && (is_less(gain.estimate(), edge.gain()) || is_less(edge.gain(), gain.estimate())))
     return true;
   if (gain.estimate() < edge.gain_low() || is_less(edge.gain_low(), gain.low())) return true;
-  // Samples come and go, so an interval may widen more than it must narrow.
   return gain.has_high() && (gain.estimate() > edge.gain_high() || is_less(gain.high(), edge.gain_high()) ||
-                             is_less(edge.gain_high(), kClearChange * gain.high()));
+                             gain.high() > kSlightRise * edge.gain_high() + kSlightGain);
 }
 
 void SetGain(const Gain& gain, pb::Edge& edge) {
@@ -195,24 +198,26 @@ void Dependencies::ReviewService(ServiceId id, Service& service, const Sources& 
       // Tests are saved less often than claims, so after a restart one can outlive its edge.
       service.dependent.Forget(to);
     } else if (is_due) {
-      FollowGain(key, gains.On(to), sources, records);
+      FollowGain(key, gains, sources, records);
     }
   }
 }
 
-void Dependencies::FollowGain(ClaimKey key, const Gain& gain, const Sources& sources,
+void Dependencies::FollowGain(ClaimKey key, const GainFlow& gains, const Sources& sources,
                               std::vector<pb::TestRecord>& records) {
   Dependent& dependent = services_.at(FromOf(key)).dependent;
   Dependent::Study& study = dependent.studies().at(ToOf(key));
   const pb::Edge& edge = claims_.Published(key)->edge();
+  const Gain gain = gains.On(ToOf(key));
   study.highest_gain = std::max({study.highest_gain, edge.gain(), edge.gain_low()});
-  if (InstantOf(edge.gain_since()) < calls_.since() - kSecond && sources.now - calls_.since() < kTimeToSample)
-    return;
+  const bool is_narrower = gain.has_high() && (!edge.has_gain_high() || gain.high() < edge.gain_high());
+  const bool is_older = InstantOf(edge.gain_since()) < calls_.since() - kSecond;
+  if (is_older && !is_narrower && sources.now - calls_.since() < kTimeToSample) return;
 
   // Neither sign is time alone: the first rests on traced requests, and the second on bets that were lost.
   const double bar = std::min(kLargestEndedGain, kLargestEndedShare * study.highest_gain);
-  const bool ended = (gain.has_high() && gain.high() < bar) ||
-                     (gain.estimate() < bar && dependent.RetestOf(ToOf(key)).marks >= kLostMarksToEnd);
+  const bool ended = gains.MostLikely(ToOf(key)) < bar ||
+                     (gain.low() == 0 && dependent.RetestOf(ToOf(key)).marks >= kLostMarksToEnd);
   // An edge whose calls have all ended waits for its day of silence.
   const auto is_made = [&](const CallGraph::Link& link) { return calls_.IsLate(link.made); };
   if (ended && study.retested && sources.now - *study.retested >= kShortestRetest &&
@@ -223,7 +228,7 @@ void Dependencies::FollowGain(ClaimKey key, const Gain& gain, const Sources& sou
     *record.mutable_gain() = gain;
     return Remove(key, std::move(record), records);
   }
-  if (study.proof && IsNews(gain, edge)) Publish(key, gain, sources, records);
+  if (study.proof && IsNews(gain, edge, sources.now)) Publish(key, gain, sources, records);
 }
 
 // With the pair's latest proof.

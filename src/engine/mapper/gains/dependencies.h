@@ -72,7 +72,7 @@ class Dependencies {
                      std::vector<pb::TestRecord>& records);
   double Threshold() const;
   void ReviewNeeds(Micros now);
-  void FollowGain(ClaimKey key, const Gain& gain, const Sources& sources,
+  void FollowGain(ClaimKey key, const GainFlow& gains, const Sources& sources,
                   std::vector<pb::TestRecord>& records);
   void Publish(ClaimKey key, const Gain& gain, const Sources& sources, std::vector<pb::TestRecord>& records);
   void Remove(ClaimKey key, pb::TestRecord record, std::vector<pb::TestRecord>& records);

@@ -20,8 +20,11 @@ constexpr double kSlack = 0.1;
 constexpr double kFewestSampled = 20;  // requests
 constexpr double kMostQueuedForEstimate = 1.3;
 
-constexpr int kMostPasses = 24;
-constexpr double kSettled = 1.002;
+// Services may call each other for unrelated reasons, and the worst case of such a cycle feeds on itself. So
+// a request is taken to go round it only this many times more than the estimate needs.
+constexpr int kSparePasses = 2;
+constexpr int kMostPasses = 48;
+constexpr double kSettled = 1.01;
 
 // The mean of a number from 0 to `most`, whose sum over some requests is given, lies this near to its
 // sample's.
@@ -57,12 +60,13 @@ GainFlow::GainFlow(const CallGraph& graph, const Catalog& catalog, ServiceId fro
       from_(from),
       requests_per_span_(graph.PerSpan(from, graph.node(from).requests, catalog)) {
   Order(from);
-  bool grown = true;
-  for (int pass = 0; grown && pass < kMostPasses; ++pass) {
-    grown = false;
+  int spare = kSparePasses;
+  for (int pass = 0; spare > 0 && pass < kMostPasses; ++pass) {
+    bool grown = false;
     for (auto id = order_.rbegin(); id != order_.rend(); ++id) grown |= Pass(*id);
+    spare -= grown ? 0 : 1;
   }
-  all_hidden_ |= grown;
+  all_hidden_ |= spare > 0;
   FindHiddenWays();
 }
 
@@ -92,8 +96,7 @@ bool GainFlow::Pass(ServiceId id) {
                          .all = ForEachRequest(id, link.waits),
                          .messages = link.calls > 0 ? link.messages / link.calls : 1};
     const Flow last = std::exchange(inflows->second[id], next).flow;
-    grown |= next.flow.high > kSettled * last.high || next.flow.estimate > kSettled * last.estimate ||
-             next.flow.seen != last.seen;
+    grown |= next.flow.estimate > kSettled * last.estimate || next.flow.seen != last.seen;
   }
   return grown;
 }
@@ -112,15 +115,13 @@ GainFlow::Flow GainFlow::Through(ServiceId id, ServiceId callee, const Link& lin
   const double traced = is_sampled ? of_all.made / node.all.requests : 0;
   const double scale = is_counted && traced > 0 ? std::min(counted / traced, 1 + kSlack) : 1;
   const double most_of_any = std::max<double>(of_all.most, 1);
-  const double untraced =
-      is_sampled ? counted - (1 + kSlack) * (traced + ErrorOf(of_all.made, node.all.requests, most_of_any))
-                 : most_counted;
 
   Flow in;
   Flow out;
   // The followed requests are `some` of a group, which has `group` for each request of `from_`.
   const auto follow = [&](const Flow& some, const Sample& sample, double group) {
-    in = {in.low + some.low, in.estimate + some.estimate, in.high + some.high, in.seen || some.seen};
+    in = {in.low + some.low, in.estimate + some.estimate, in.high + some.high, in.seen || some.seen,
+          in.most_likely + some.most_likely};
     if (!is_sampled) return;
     const Sample::Calls calls = CallsIn(sample, callee);
     const double most =
@@ -132,21 +133,26 @@ GainFlow::Flow GainFlow::Through(ServiceId id, ServiceId callee, const Link& lin
     out.high += std::min(some.high * most * std::max(scale, 1.0), high * std::max(some.high, group));
     out.estimate += some.estimate * scale * calls.likely / sample.requests;
     out.low += std::max(low * std::max(some.low, group) - most * std::max(group - some.low, 0.0), 0.0);
+    out.most_likely +=
+        some.most_likely * (calls.likely / sample.requests + ErrorOf(calls.likely, sample.requests, 1));
     out.seen |= some.seen && calls.most > 0;
   };
-  if (id == from_) follow({1, 1, 1, true}, node.all, 1);
+  if (id == from_) follow({1, 1, 1, true, 1}, node.all, 1);
   for (const auto& [client, inflow] : into_.at(id)) {
     const Sample* sample = SampleOf(node, client);
     follow(inflow.flow, sample != nullptr ? *sample : node.all,
            sample != nullptr ? inflow.all * sample->requests / sample->own : all_requests);
   }
-  if (!is_sampled) out.estimate = in.estimate * counted;
+  if (!is_sampled) {
+    out.estimate = in.estimate * counted;
+    out.most_likely = in.most_likely * most_counted;
+  }
   if (in.high == 0) return out;
 
   // Requests can come round again, or share a call, so more may be followed than there are.
   const double most_requests = std::max(all_requests, in.high);
-  out.high = std::min(out.high + std::max(untraced, 0.0) * most_requests, most_counted * most_requests);
-  out.seen |= in.seen && (untraced > 0 || !is_counted);
+  out.high = is_sampled ? std::min(out.high, most_counted * most_requests) : most_counted * most_requests;
+  out.seen |= in.seen && (!is_sampled || !is_counted);
   // Further down, each request is taken to wait for at most one call of another's.
   const double shared = link.waits > (1 + kSlack) * link.calls ? (link.waits - link.calls) / requests : 0;
   out.high += id == from_ ? shared * in.high : std::min(shared * most_requests, in.high);
@@ -201,6 +207,15 @@ const char* GainFlow::WhyNoHigh(ServiceId dependency) const {
   return nullptr;
 }
 
+double GainFlow::MostLikely(ServiceId dependency) const {
+  if (all_hidden_ || hidden_.contains(dependency) || uncounted_.contains(dependency)) return INFINITY;
+  double sum = 0;
+  if (const auto inflows = into_.find(dependency); inflows != into_.end()) {
+    for (const auto& [caller, inflow] : inflows->second) sum += inflow.flow.most_likely;
+  }
+  return sum;
+}
+
 Gain GainFlow::On(ServiceId dependency) const {
   const Node& own = graph_.node(from_);
   Flow sum;
@@ -228,7 +243,8 @@ Gain GainFlow::On(ServiceId dependency) const {
     return gain;
   }
 
-  const double factor = own.requests / own.sure_requests * std::max(own.most_queued / own.metered, 1.F);
+  const double factor = own.requests / own.sure_requests *
+                        (1 + (1 + kSlack) * std::max(own.most_queued / own.metered - 1, 0.F));
   GainTerms& terms = *gain.mutable_high_terms();
   AddTerm("direct calls that a request may wait for", factor * direct, terms);
   AddTerm("such calls by way of other services", factor * sum.high, terms);

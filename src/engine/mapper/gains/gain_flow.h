@@ -29,6 +29,8 @@ class GainFlow {
   GainFlow(const CallGraph& graph, const Catalog& catalog, ServiceId from);
 
   Gain On(ServiceId dependency) const;
+  // The estimate, with all that the samples are too small to have shown. It is infinite if a way is hidden.
+  double MostLikely(ServiceId dependency) const;
 
  private:
   // Calls, for each request of `from_`.
@@ -37,6 +39,7 @@ class GainFlow {
     double estimate = 0;
     double high = 0;
     bool seen = false;  // `high` is more than the allowance for a small sample
+    double most_likely = 0;
   };
   // What reaches a service from one of its callers.
   struct Inflow {
@@ -47,7 +50,7 @@ class GainFlow {
   using Inflows = boost::container::flat_map<ServiceId, Inflow>;  // by caller
 
   void Order(ServiceId id);
-  // Returns whether any flow has grown.
+  // Returns whether any estimate has grown.
   bool Pass(ServiceId id);
   Flow Through(ServiceId id, ServiceId callee, const CallGraph::Link& link) const;
   void FindHiddenWays();

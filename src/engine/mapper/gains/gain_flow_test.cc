@@ -98,12 +98,6 @@ TEST_F(Gains, TracesTellOneClientsRequestsFromAnothers) {
   EXPECT_THAT(gain.high(), testing::AllOf(testing::Gt(0.25), testing::Lt(0.35)));
 }
 
-TEST_F(Gains, CallsWithoutTracesMayAllBeTheFronts) {
-  TraceAll(0.25);
-  told_[kData].mutable_calls(0)->set_counts(0, 400 * kRequests);
-  EXPECT_GT(On(kNames).high(), 150);
-}
-
 TEST_F(Gains, ACallWhoseReplyIsIgnoredPassesNothingOn) {
   Trace(kFront, kNoHost, kRequests, kStore, 1, 0);
   EXPECT_LT(On(kStore).high(), 0.01);

@@ -4,6 +4,8 @@
 #include <net/if.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstring>
 #include <string>
@@ -26,7 +28,7 @@ struct Header {
   uint64_t layout;
   uint64_t not_before;
   uint32_t instances;
-  uint32_t unused;  // credits fill the file after the instances
+  uint32_t syns;  // entries that only the seventh layout has. Credits fill the rest of the file
 };
 
 template <typename Value>
@@ -64,6 +66,35 @@ void TakeEntries(std::string_view& bytes, const BpfMap<Key, Value>& map, uint32_
   }
 }
 
+// That of 0.4.0 and 0.5.0.
+constexpr uint64_t kSeventhLayout = 7;
+
+void TakeSeventhLayout(std::string_view& bytes, const Header& header, Programs& programs) {
+  struct Former {
+    uint64_t lock;
+    Listener name;
+    uint64_t draws, requests, trials, holds;
+    Budget of_requests, of_messages, of_bytes;
+    std::array<Budget, kPushClass + 1> of_sizes;
+    std::array<char, 64> unread;
+  };
+  for (uint32_t i = 0; i < header.instances; ++i) {
+    const auto id = Take<uint32_t>(bytes);
+    const auto former = Take<Former>(bytes);
+    Instance instance{.state = {.name = former.name,
+                                .draws = former.draws,
+                                .requests = former.requests,
+                                .trials = former.trials,
+                                .holds = former.holds,
+                                .account = {.requests = former.of_requests,
+                                            .messages = former.of_messages,
+                                            .bytes = former.of_bytes}}};
+    std::ranges::copy(former.of_sizes, instance.state.account.sizes);
+    programs.instances().Set(id, instance);
+  }
+  for (uint32_t i = 0; i < header.syns; ++i) Take<std::array<char, sizeof(Tuple) + sizeof(uint32_t)>>(bytes);
+}
+
 uint64_t Checksum(std::string_view file) {
   file.remove_prefix(sizeof(Header::checksum));
   return XXH3_64bits(file.data(), file.size());
@@ -91,8 +122,14 @@ bool Handover::Restore(Programs& programs) const try {
   std::string_view bytes = content;
   if (bytes.size() < sizeof(Header)) return false;
   const auto header = Take<Header>(bytes);
-  if (header.checksum != Checksum(content) || header.layout != kStateLayout) return false;
-  TakeEntries(bytes, programs.instances(), header.instances);
+  if (header.checksum != Checksum(content)) return false;
+  if (header.layout == kSeventhLayout) {
+    TakeSeventhLayout(bytes, header, programs);
+  } else if (header.layout == kStateLayout) {
+    TakeEntries(bytes, programs.instances(), header.instances);
+  } else {
+    return false;
+  }
   while (!bytes.empty()) TakeEntries(bytes, programs.credits(), 1);
   programs.line_state().Set(0, {.layout = kStateLayout, .injector = {.not_before = header.not_before}});
   return true;
