@@ -5,7 +5,9 @@
 namespace ripplemap {
 namespace {
 
-constexpr SpanId kLifeOfCallee = kHour / kSpanLength;
+// A callee that is forgotten is young again at its next call.
+constexpr SpanId kLifeOfCallee = 24 * kHour / kSpanLength;
+constexpr SpanId kLifeOfOwner = kHour / kSpanLength;
 constexpr SpanId kLifeOfKey = 5 * kMinute / kSpanLength;
 // The last span's weight in an owner's rates.
 constexpr double kWeightOfSpan = 0.25;
@@ -24,13 +26,16 @@ double ShareWithin(double limit, double count) { return count <= limit ? 1 : lim
 
 }  // namespace
 
-void FollowPlanner::AddUnixPeers(const HostSpan& span, const OtherTraffic& call) {
+void FollowPlanner::AddUnixServers(const HostSpan& span, const OtherTraffic& call) {
+  const Identity from = IdentityOf(span.owners[call.owner]);
+  // A program that is no service matters only if it passes a service's calls on.
+  if (from.first.empty() && !owners_.contains(from)) return;
+  Known& client = owners_[from];
   const auto join = [&](uint32_t server) {
     if (server == kUnknownOwner || server == call.owner) return;
-    const Identity from = IdentityOf(span.owners[call.owner]);
     const Identity to = IdentityOf(span.owners[server]);
-    owners_[from].unix_peers[to] = owners_[to].unix_peers[from] = now_;
-    owners_[from].last_seen = owners_[to].last_seen = now_;
+    client.unix_servers[to] = now_;
+    owners_[to].last_seen = now_;
   };
   for (uint32_t place = 0; place < span.owners.size(); ++place) {
     if (std::ranges::count(span.owners[place].services, call.service) > 0) join(place);
@@ -57,7 +62,7 @@ void FollowPlanner::Add(const HostSpan& span) {
   for (const OtherTraffic& other : span.other) {
     if (other.inbound || other.owner == kUnknownOwner) continue;
     if (other.kind == OtherTraffic::Kind::kUnix) {
-      AddUnixPeers(span, other);
+      AddUnixServers(span, other);
       counts[other.owner].calls += other.count;
       if (other.service != kNoService) counts[other.owner].callees.push_back(other.service);
     } else if (other.kind == OtherTraffic::Kind::kOutside && other.service == kNoService) {
@@ -80,11 +85,11 @@ void FollowPlanner::Add(const HostSpan& span) {
 
 void FollowPlanner::Forget() {
   const auto is_old = [this](SpanId seen, SpanId life) { return std::abs(now_ - seen) > life; };
-  std::erase_if(owners_, [&](const auto& entry) { return is_old(entry.second.last_seen, kLifeOfCallee); });
+  std::erase_if(owners_, [&](const auto& entry) { return is_old(entry.second.last_seen, kLifeOfOwner); });
   for (auto& [identity, known] : owners_) {
     std::erase_if(known.keys, [&](const auto& entry) { return is_old(entry.second, kLifeOfKey); });
     std::erase_if(known.callees, [&](const auto& entry) { return is_old(entry.second.last, kLifeOfCallee); });
-    std::erase_if(known.unix_peers, [&](const auto& entry) { return is_old(entry.second, kLifeOfKey); });
+    std::erase_if(known.unix_servers, [&](const auto& entry) { return is_old(entry.second, kLifeOfKey); });
   }
 }
 
@@ -102,7 +107,7 @@ void FollowPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
   for (const pb::Wish& wish : wishes.list()) {
     if (wish.kind() == pb::Wish::ON_REPLIES) tested.insert(wish.caller());
   }
-  // A trial goes on over a Unix socket only if both ends are followed at once.
+  // A call over a Unix socket has a row only if its server is followed too.
   std::map<Identity, uint32_t> periods;
   std::vector<std::pair<Identity, uint32_t>> pending;
   for (const auto& [identity, known] : owners_) {
@@ -114,7 +119,7 @@ void FollowPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
     const auto known = owners_.find(identity);
     if (known == owners_.end() || (periods.contains(identity) && periods[identity] <= period)) continue;
     periods[identity] = period;
-    for (const auto& [peer, seen] : known->second.unix_peers) pending.emplace_back(peer, period);
+    for (const auto& [server, seen] : known->second.unix_servers) pending.emplace_back(server, period);
   }
 
   const auto share_of = [](const Known& known) {

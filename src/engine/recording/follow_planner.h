@@ -1,6 +1,6 @@
-// Following an owner's threads costs its host CPU, and the rows cost bytes. So an agent follows only the
-// owners that its analyzer names, and each only from the start of a span until a time that is fixed
-// beforehand. No coin of the span can change which calls are listed.
+// While any owner's threads are followed, every system call on its host costs a little more. So an agent
+// follows only the owners that its analyzer names, and each only from the start of a span until a time that
+// is fixed beforehand. No coin of the span can change which calls are listed.
 #pragma once
 
 #include <map>
@@ -46,13 +46,13 @@ class FollowPlanner {
     SpanId last_seen = 0;
     std::map<uint32_t, SpanId> keys;  // with when each was last seen
     std::map<ServiceId, Seen> callees;
-    std::map<Identity, SpanId> unix_peers;  // its clients and its servers
-    double requests = 0;                    // in a span, lately
+    std::map<Identity, SpanId> unix_servers;
+    double requests = 0;  // in a span, lately
     double calls = 0;
     Offset until = 0;  // as last planned
   };
 
-  void AddUnixPeers(const HostSpan& span, const OtherTraffic& call);
+  void AddUnixServers(const HostSpan& span, const OtherTraffic& call);
   void Forget();
   // 0 if it needs no following.
   uint32_t PeriodOf(const Identity& owner, const Known& known, const std::set<ServiceId>& tested) const;

@@ -62,10 +62,13 @@ TEST_F(Following, ACallerIsFollowedAlwaysOnlyWhileItsCallIsNewOrHeld) {
   EXPECT_THAT(Looks(), ElementsAre(Pair(2, 16)));
 }
 
-TEST_F(Following, BothEndsOfAUnixSocketAreFollowedTogether) {
+TEST_F(Following, AUnixSocketsServerIsFollowedWithItsClient) {
   Run(FollowPlanner::kYouthOfCall + 1, 100, true);
   EXPECT_THAT(Looks(), ElementsAre(Pair(1, 1), Pair(2, 1)));
-  briefing_.add_traced(kProxy);
+  briefing_.add_traced(kApp);
+  Run(1, 100, true);
+  EXPECT_THAT(Looks(), ElementsAre(Pair(1, 1), Pair(2, 16)));
+  briefing_.set_traced(0, kProxy);
   Run(1, 100, true);
   EXPECT_THAT(Looks(), ElementsAre(Pair(1, 16), Pair(2, 16)));
 }

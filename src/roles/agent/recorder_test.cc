@@ -76,6 +76,23 @@ class RecorderTest : public testing::Test {
   Recorder recorder_;
 };
 
+TEST_F(RecorderTest, RowsAreKeptOnlyWithinTheWindowsOfTheirOwners) {
+  Sealed(kSpan - 1);
+  const auto row = [](Micros at, uint32_t owner) {
+    return TimedTrace{kStart + at, {.owner = owner, .called = -300, .idle_since = -200, .resumed = 50}};
+  };
+  recorder_.AddTraces(
+      {.until = {{kWorker, kSecond}},
+       .traces = {row(-1, kWorker), row(1000, kWorker), row(2000, kOtherWorker), row(kSecond, kWorker)}},
+      clocks_);
+  const Batch batch = Sealed();
+  EXPECT_EQ(batch.owners, std::vector{kWeb});
+  EXPECT_EQ(batch.followed, (std::vector<FollowedRecord>{{1, kSecond}}));
+  EXPECT_EQ(batch.traces,
+            (std::vector<CallTrace>{
+                {.owner = 1, .called = 700, .idle_since = 800, .replied = 1000, .resumed = 1050}}));
+}
+
 TEST_F(RecorderTest, AConnectionIsRefusedUnlessItsHandshakeEnds) {
   Start(100, 1);
   End(200);
