@@ -29,6 +29,7 @@ struct Arguments {
   std::vector<uint32_t> snapshots;
   std::string method = "ripplemap";
   std::string sensor;
+  bool event_loops = false;
   ripplemap::MapperOptions mapper;
   baselines::BaselineOptions baseline;
   sim::TrafficOptions traffic{.threads = static_cast<unsigned>(tbb::info::default_concurrency())};
@@ -42,7 +43,10 @@ std::unique_ptr<Method> MakeMethod(const Mesh& mesh, const Arguments& arguments)
 }
 
 void RunSimulation(const Arguments& arguments) {
-  const Mesh mesh = LoadMeshWithSensor(arguments.mesh, arguments.sensor);
+  Mesh mesh = LoadMeshWithSensor(arguments.mesh, arguments.sensor);
+  for (Service& service : mesh.services) {
+    if (arguments.event_loops) service.runtime = Runtime::kLoop;
+  }
   const sim::SimulationOptions options{.seconds = static_cast<double>(arguments.seconds),
                                        .traffic = arguments.traffic};
   const std::unique_ptr<Method> method = MakeMethod(mesh, arguments);
@@ -86,6 +90,8 @@ void AddSimulateCommand(CLI::App& app) {
       ->allow_extra_args(false);
   command->add_flag("--placebo", arguments->traffic.placebo, "Log marks, but secretly hold nothing");
   AddSensorOption(*command, arguments->sensor);
+  command->add_flag("--event-loops", arguments->event_loops,
+                    "Make every service an event loop, as `run` does, whatever its runtime");
   AddCloudOptions(*command, arguments->traffic.physics);
   AddRealismOptions(*command, arguments->traffic.realism);
   command->add_option("--method", arguments->method, "What makes the map")

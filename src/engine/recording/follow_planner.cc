@@ -24,25 +24,38 @@ void Blend(double& mean, double latest) {
 
 double ShareWithin(double limit, double count) { return count <= limit ? 1 : limit / count; }
 
-}  // namespace
+// The highest limit on each of the counts that keeps their sum within `total`, or `most` if that is lower.
+double FairLimit(std::vector<double> counts, double most, double total) {
+  std::ranges::sort(counts);
+  auto left = static_cast<double>(counts.size());
+  for (const double count : counts) {
+    if (count * left > total) return std::min(most, total / left);
+    total -= count;
+    --left;
+  }
+  return most;
+}
 
-void FollowPlanner::AddUnixServers(const HostSpan& span, const OtherTraffic& call) {
-  const Identity from = IdentityOf(span.owners[call.owner]);
-  // A program that is no service matters only if it passes a service's calls on.
-  if (from.first.empty() && !owners_.contains(from)) return;
-  Known& client = owners_[from];
-  const auto join = [&](uint32_t server) {
-    if (server == kUnknownOwner || server == call.owner) return;
-    const Identity to = IdentityOf(span.owners[server]);
-    client.unix_servers[to] = now_;
-    owners_[to].last_seen = now_;
-  };
+// The places of the owners that serve a call over a Unix socket.
+std::vector<uint32_t> ServersOf(const OtherTraffic& call, const HostSpan& span) {
+  std::vector<uint32_t> servers;
   for (uint32_t place = 0; place < span.owners.size(); ++place) {
-    if (std::ranges::count(span.owners[place].services, call.service) > 0) join(place);
+    if (std::ranges::count(span.owners[place].services, call.service) > 0) servers.push_back(place);
   }
   for (const UnlistedServer& server : span.unlisted_servers) {
-    if (call.service == kNoService && server.path == call.path) join(server.owner);
+    if (call.service == kNoService && server.path == call.path && server.owner != kUnknownOwner)
+      servers.push_back(server.owner);
   }
+  return servers;
+}
+
+}  // namespace
+
+// A program that is no service matters only if it passes a service's calls on.
+void FollowPlanner::AddUnixServer(const Identity& client, const Identity& server) {
+  if (client.first.empty() && !owners_.contains(client)) return;
+  owners_[client].unix_servers[server] = now_;
+  owners_[server].last_seen = now_;
 }
 
 void FollowPlanner::Add(const HostSpan& span) {
@@ -57,12 +70,15 @@ void FollowPlanner::Add(const HostSpan& span) {
     Counts& own = counts[channel.owner];
     for (const Channel::Peer& peer : channel.peers)
       (channel.inbound ? own.requests : own.calls) += peer.requests;
-    if (!channel.inbound && !channel.udp) own.callees.push_back(channel.service);
+    if (!channel.inbound) own.callees.push_back(channel.service);
   }
   for (const OtherTraffic& other : span.other) {
     if (other.inbound || other.owner == kUnknownOwner) continue;
     if (other.kind == OtherTraffic::Kind::kUnix) {
-      AddUnixServers(span, other);
+      for (const uint32_t server : ServersOf(other, span)) {
+        AddUnixServer(IdentityOf(span.owners[other.owner]), IdentityOf(span.owners[server]));
+        counts[server].requests += other.count;
+      }
       counts[other.owner].calls += other.count;
       if (other.service != kNoService) counts[other.owner].callees.push_back(other.service);
     } else if (other.kind == OtherTraffic::Kind::kOutside && other.service == kNoService) {
@@ -122,18 +138,19 @@ void FollowPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
     for (const auto& [server, seen] : known->second.unix_servers) pending.emplace_back(server, period);
   }
 
-  const auto share_of = [](const Known& known) {
+  const auto share_of = [](const Known& known, double most) {
     return std::min(ShareWithin(kChannelLimit, known.requests),
-                    ShareWithin(kMostOfOwner, known.requests + known.calls));
+                    ShareWithin(most, known.requests + known.calls));
   };
-  double exchanges = 0;
+  std::vector<double> exchanges;
   for (const auto& [identity, period] : periods) {
     const Known& known = owners_.at(identity);
-    exchanges += share_of(known) * (known.requests + known.calls);
+    exchanges.push_back(share_of(known, kMostOfOwner) * (known.requests + known.calls));
   }
+  const double most = FairLimit(std::move(exchanges), kMostOfOwner, kMostOfHost);
   for (const auto& [identity, period] : periods) {
     Known& known = owners_.at(identity);
-    const double until = kWholeSpan * share_of(known) * ShareWithin(kMostOfHost, exchanges);
+    const double until = kWholeSpan * share_of(known, most);
     if (until > known.until * kSlack || until * kSlack < known.until)
       known.until = std::max(static_cast<Offset>(until), 1);
     for (const auto& [key, seen] : known.keys) {

@@ -52,7 +52,7 @@ class FollowPlanner {
     Offset until = 0;  // as last planned
   };
 
-  void AddUnixServers(const HostSpan& span, const OtherTraffic& call);
+  void AddUnixServer(const Identity& client, const Identity& server);
   void Forget();
   // 0 if it needs no following.
   uint32_t PeriodOf(const Identity& owner, const Known& known, const std::set<ServiceId>& tested) const;

@@ -82,5 +82,19 @@ TEST_F(Following, ABusyOwnerIsFollowedAsFarAsItsRequestsAreRecordedAndSmallChang
   EXPECT_EQ(recording_.follows(0).until_us(), kWholeSpan);
 }
 
+TEST_F(Following, ACrowdedHostShortensOnlyTheWindowsOfItsBusyOwners) {
+  constexpr uint32_t kBusyOwners = 20;
+  HostSpan span{.owners = {{}}};
+  for (uint32_t owner = 1; owner <= kBusyOwners + 1; ++owner) {
+    span.owners.push_back({.services = {owner}, .keys = {owner}});
+    span.channels.push_back({.owner = owner, .peers = {{0, owner == 1 ? 10 : FollowPlanner::kMostOfOwner}}});
+  }
+  planner_.Add(span);
+  planner_.Plan(briefing_, wishes_, recording_);
+  ASSERT_EQ(recording_.follows_size(), kBusyOwners + 1);
+  EXPECT_EQ(recording_.follows(0).until_us(), kWholeSpan);
+  EXPECT_NEAR(recording_.follows(1).until_us(), kWholeSpan / 5.0, kMillisecond);
+}
+
 }  // namespace
 }  // namespace ripplemap

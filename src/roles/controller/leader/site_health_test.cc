@@ -81,6 +81,16 @@ TEST(SiteHealth, GroupsHostsByTheirProblem) {
   EXPECT_EQ(status.problems(1).reason(), "refused: late timers");
 }
 
+TEST(SiteHealth, SaysWhyAHostCannotFollowThreads) {
+  SiteHealth health{.agents = std::vector<pb::AgentState>(1)};
+  health.agents[0].set_host("h0");
+  health.agents[0].mutable_health()->set_why_not_following("no hook");
+  pb::ClusterStatus status;
+  health.Describe("east", Catalog(SmallCatalog(1)), status);
+  ASSERT_EQ(status.problems_size(), 1);
+  EXPECT_EQ(status.problems(0).reason(), "can't follow threads, so no dependency is proved there: no hook");
+}
+
 TEST(SiteHealth, PausesIfTheWorkingCollectorsShareAMachine) {
   const SiteHealth health{
       .collectors = {{.place = {"a"}}, {.place = {"a"}}, {.error = "down", .place = {"b"}}}};

@@ -1,0 +1,108 @@
+"""Proves, on a whole cluster, the waits of services that no port and no single process stands for.
+
+`depends_scene.py FOLDER` keeps the map and the records there, for `ripplemesh replay`. Needs root.
+"""
+
+import json
+import os
+import shutil
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from deployment import MACHINES, SITE, Deployment, install
+from identity_scenes import RELAY
+from lab import BIN_DIR
+from network import Network
+from sandbox import enter_sandbox, retry
+from stack import SOURCE
+
+PATIENCE_S = 300
+STORES = {"ledger": 5001, "stock": 5002, "audit": 5003, "mailer": 5004}
+REDIS = {"sessions": 6379, "queue": 6380}
+ON_APP: list[dict[str, Any]] = [
+    {"name": "web", "port": 8001},
+    {"name": "php", "unit": "php"},
+    {"name": "python", "unit": "python"},
+    {"name": "pod", "port": 8002},
+    {"name": "reports", "port": 8003},
+    {"name": "consumer", "unit": "consumer"},
+]
+WAITS = {"web php", "web sessions", "php sessions", "web python", "web ledger", "python ledger",
+         "pod stock", "reports audit", "consumer mailer"}
+# A consumer stops with its queue, but it has no request that waits for that.
+UNDECIDED = {"consumer queue"}
+FILES = {
+    "nginx.conf": """daemon off; worker_processes 2; pid /run/nginx.pid; error_log stderr; events {}
+        http { access_log off; server { listen 8001;
+            location /python { proxy_pass http://unix:/run/python.sock; }
+            location /php { include /etc/nginx/fastcgi_params; fastcgi_param SCRIPT_FILENAME /run/index.php;
+                            fastcgi_pass unix:/run/php.sock; } } }""",
+    # Each worker is replaced after about 20 s.
+    "php-fpm.conf": "[global]\nerror_log = /proc/self/fd/2\n[www]\nuser = www-data\nlisten = /run/php.sock\n"
+    "listen.mode = 0666\npm = static\npm.max_children = 3\npm.max_requests = 200\nclear_env = no\n",
+    "index.php": """<?php $redis = pfsockopen(getenv("DATA"), 6379);
+        fwrite($redis, "GET visitor:" . rand() . "\\r\\n"); fread($redis, 256); echo "ok";""",
+}
+
+
+def start(network: Network) -> None:
+    for name, text in FILES.items():
+        Path("/run", name).write_text(text)
+    data = network.addresses["data"]
+    env = ["env", f"APP={network.addresses['app']}", f"DATA={data}", "PYTHONDONTWRITEBYTECODE=1"]
+    waiters = [*env, sys.executable, SOURCE / "apps/waiters.py"]
+    for name, port in STORES.items():
+        network.start("data", name, *RELAY, f":{port}")
+    for name, port in REDIS.items():
+        network.start("data", name, "redis-server", "--port", port, "--save", "", "--protected-mode", "no")
+    retry(lambda: network.connect("users", "data", REDIS["queue"]))
+    network.start("app", "php", *env, "php-fpm8.2", "--nodaemonize", "--fpm-config", "/run/php-fpm.conf")
+    gunicorn = ["gunicorn", "--workers=3", "--bind=unix:/run/python.sock", f"--chdir={SOURCE / 'apps'}"]
+    network.start("app", "python", *env, *gunicorn, "waiters")
+    network.start("app", "web", "nginx", "-c", "/run/nginx.conf")
+    network.add_container("app", "pod", 8002, 80)
+    network.start_container("app", "pod", *RELAY, ":80", f"{data}:{STORES['stock']}")
+    network.start("app", "reports", *waiters, "reports")
+    network.start("app", "consumer", *waiters, "consumer")
+    network.start("users", "users", *waiters, "users")
+
+
+def catalog(network: Network) -> dict[str, Any]:
+    on_data = [{"name": name, "port": port, "hosts": ["data"]} for name, port in (STORES | REDIS).items()]
+    hosts = [{"name": host, "site": SITE, "addresses": [network.addresses[host]]} for host in ("app", "data")]
+    return {"hosts": hosts, "services": on_data + [{"hosts": ["app"], **service} for service in ON_APP]}
+
+
+def keep(cluster: Deployment, out: Path) -> None:
+    shutil.copytree("/run/logs", out / "logs")
+    (out / "map.json").write_text(cluster.command("map", "--with-evidence"))
+    for folder in Path("/var/lib/ripplemap").glob("*/collector-*/**/flows"):
+        shutil.copytree(folder, out / "records" / folder.relative_to("/var/lib/ripplemap"))
+
+
+def main() -> None:
+    Path("/run/logs").mkdir()
+    network = Network(["app", "data", "users", *MACHINES], Path("/run/logs"))
+    start(network)
+    install(Path(os.environ.get("BIN_DIR", BIN_DIR)) / "ripplemap")
+    cluster = Deployment(network, catalog(network))
+    cluster.command("resume")
+    began = time.monotonic()
+    proved: set[str] = set()
+    while not WAITS <= proved and time.monotonic() < began + PATIENCE_S:
+        time.sleep(5)
+        for edge in json.loads(cluster.command("map"))["edges"]:
+            if edge["kind"] == "depends" and (pair := f"{edge['from']} {edge['to']}") not in proved:
+                proved.add(pair)
+                print(f"{pair} after {time.monotonic() - began:.0f} s", flush=True)
+    if len(sys.argv) > 1:
+        keep(cluster, Path(sys.argv[1]))
+    assert proved - UNDECIDED == WAITS, f"missing: {WAITS - proved}, false: {proved - UNDECIDED - WAITS}"
+    cluster.command("verify")
+
+
+if __name__ == "__main__":
+    enter_sandbox()
+    main()
