@@ -66,3 +66,5 @@ Undoing the rule would bring that breach back, which is worse than a slow proof.
 **Since connections [lend no proof](../own-evidence.md),** each connection needs a hold of its own. With 1,000 requests on each and crowded cores, a chain of two steps took from 203 s to over 420 s.
 
 **Test.** `Connection.AThousandQuickRequestsInARowAreNoConversation`, `RandomClientsPollersAndRecycledPoolsKeepMostOfTheirEarnings` and `ShortConnectionsAreConversationsUnlessTheSettingSaysOtherwise`. `KnownIssue.ASteadyClientsShortConnectionsEarnFewHolds` is expected to fail.
+
+**Since [closed chains](../chains.md) show answers,** a wait needs no hold on the client's connection, so this no longer slows `waits` or `depends` where threads are followed. Such a service still earns few holds of its own.

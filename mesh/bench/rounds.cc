@@ -173,7 +173,7 @@ class RoundsRun {
       for (const Prepared& report : reports) {
         pb::HostReport dated = copies_.ReportIn(copy, report.dated);
         for (pb::Relay& relay : *dated.mutable_relays()) {
-          if (!relay.answers().empty()) relay.set_answered_in(relay.answered_in() + span - relay.span());
+          if (!relay.ways().empty()) relay.set_answered_in(relay.answered_in() + span - relay.span());
           relay.set_span(span);
         }
         dated.set_span(span);
