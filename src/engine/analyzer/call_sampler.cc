@@ -19,6 +19,7 @@ namespace {
 constexpr float kShortDelayUs = 2500;
 constexpr Offset kSlowUs = kSecond;
 constexpr float kMemoryOfHabit = 0.999;  // for each call
+constexpr float kLeastLinked = 0.01;
 constexpr SpanId kLifeOfSlow = 30 * kMinute / kSpanLength;
 // So few calls without a trace are taken to be like the others. The mapper scales the samples up for them.
 constexpr float kFewUntraced = 0.05;
@@ -233,7 +234,11 @@ void CallSampler::AddTraced(Window& window) {
     for (Call& call : calls) {
       Habit& habit = habits_[{window.first_service, call.reply.service}];
       if (first.closed) {
-        habit = {kMemoryOfHabit * habit.calls + 1, kMemoryOfHabit * habit.passed + call.passed};
+        // A call that is never the slower one may as well be one that nobody waits for.
+        if (!call.critical && habit.linked < kLeastLinked * habit.calls) call.passed = 0;
+        habit = {kMemoryOfHabit * habit.calls + 1,
+                 kMemoryOfHabit * habit.linked + (call.critical ? 1.F : 0.F),
+                 kMemoryOfHabit * habit.passed + call.passed};
       } else {
         call.passed = habit.share();
       }

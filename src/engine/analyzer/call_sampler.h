@@ -23,9 +23,10 @@ class CallSampler {
     std::map<ServiceId, pb::HostCalls::Sample::Calls> calls;
   };
 
-  // Of one service's calls to a callee, in the requests whose links were closed. Both fade.
+  // Of one service's calls to a callee, in the requests whose links were closed. They fade.
   struct Habit {
     float calls = 0;
+    float linked = 0;
     float passed = 0;
 
     float share() const { return (passed + 1) / (calls + 1); }

@@ -34,9 +34,8 @@ constexpr double kSlightGain = 0.005;
 constexpr Micros kTimeToSample = 15 * kMinute;
 // An edge has ended once its retest has lasted this long, and its gain is below both of the others.
 constexpr Micros kShortestRetest = kHour;
-constexpr double kLargestEndedGain = 0.02;
+constexpr double kLargestEndedGain = 0.05;
 constexpr double kLargestEndedShare = 0.1;  // of what it was
-constexpr uint64_t kLostMarksToEnd = 20;
 
 constexpr const char* kHeldReplies = "answers that are due don't leave while a reply is held";
 
@@ -214,16 +213,9 @@ void Dependencies::FollowGain(ClaimKey key, const GainFlow& gains, const Sources
   const bool is_older = InstantOf(edge.gain_since()) < calls_.since() - kSecond;
   if (is_older && !is_narrower && sources.now - calls_.since() < kTimeToSample) return;
 
-  // Neither sign is time alone: the first rests on traced requests, and the second on bets that were lost.
   const double bar = std::min(kLargestEndedGain, kLargestEndedShare * study.highest_gain);
-  const bool ended = gains.MostLikely(ToOf(key)) < bar ||
-                     (gain.low() == 0 && dependent.RetestOf(ToOf(key)).marks >= kLostMarksToEnd);
-  // An edge whose calls have all ended waits for its day of silence.
-  const auto is_made = [&](const CallGraph::Link& link) { return calls_.IsLate(link.made); };
-  if (ended && study.retested && sources.now - *study.retested >= kShortestRetest &&
-      !dependent.steps().IsAhead(ToOf(key)) && calls_.ChainOf(FromOf(key), ToOf(key), is_made, [](ServiceId) {
-        return true;
-      }) == CallGraph::Chain::kMade) {
+  if (study.retested && sources.now - *study.retested >= kShortestRetest &&
+      gains.IsUnawaited(ToOf(key), bar) && !dependent.steps().IsAhead(ToOf(key))) {
     pb::TestRecord record = RemovalOn(kUnawaited, key, *study.retested, sources);
     *record.mutable_gain() = gain;
     return Remove(key, std::move(record), records);

@@ -54,6 +54,11 @@ void AddTerm(const char* name, double factor, GainTerms& terms) {
 
 }  // namespace
 
+GainFlow::Flow& GainFlow::Flow::operator+=(const Flow& more) {
+  return *this = {low + more.low,    estimate + more.estimate,       high + more.high,
+                  seen || more.seen, most_likely + more.most_likely, counted + more.counted};
+}
+
 GainFlow::GainFlow(const CallGraph& graph, const Catalog& catalog, ServiceId from)
     : graph_(graph),
       catalog_(catalog),
@@ -120,8 +125,7 @@ GainFlow::Flow GainFlow::Through(ServiceId id, ServiceId callee, const Link& lin
   Flow out;
   // The followed requests are `some` of a group, which has `group` for each request of `from_`.
   const auto follow = [&](const Flow& some, const Sample& sample, double group) {
-    in = {in.low + some.low, in.estimate + some.estimate, in.high + some.high, in.seen || some.seen,
-          in.most_likely + some.most_likely};
+    in += some;
     if (!is_sampled) return;
     const Sample::Calls calls = CallsIn(sample, callee);
     const double most =
@@ -137,12 +141,13 @@ GainFlow::Flow GainFlow::Through(ServiceId id, ServiceId callee, const Link& lin
         some.most_likely * (calls.likely / sample.requests + ErrorOf(calls.likely, sample.requests, 1));
     out.seen |= some.seen && calls.most > 0;
   };
-  if (id == from_) follow({1, 1, 1, true, 1}, node.all, 1);
+  if (id == from_) follow({1, 1, 1, true, 1, 1}, node.all, 1);
   for (const auto& [client, inflow] : into_.at(id)) {
     const Sample* sample = SampleOf(node, client);
     follow(inflow.flow, sample != nullptr ? *sample : node.all,
            sample != nullptr ? inflow.all * sample->requests / sample->own : all_requests);
   }
+  out.counted = in.counted * counted;
   if (!is_sampled) {
     out.estimate = in.estimate * counted;
     out.most_likely = in.most_likely * most_counted;
@@ -207,13 +212,12 @@ const char* GainFlow::WhyNoHigh(ServiceId dependency) const {
   return nullptr;
 }
 
-double GainFlow::MostLikely(ServiceId dependency) const {
-  if (all_hidden_ || hidden_.contains(dependency) || uncounted_.contains(dependency)) return INFINITY;
-  double sum = 0;
-  if (const auto inflows = into_.find(dependency); inflows != into_.end()) {
-    for (const auto& [caller, inflow] : inflows->second) sum += inflow.flow.most_likely;
-  }
-  return sum;
+bool GainFlow::IsUnawaited(ServiceId dependency, double most) const {
+  const auto inflows = into_.find(dependency);
+  if (all_hidden_ || hidden_.contains(dependency) || inflows == into_.end()) return false;
+  Flow sum;
+  for (const auto& [caller, inflow] : inflows->second) sum += inflow.flow;
+  return sum.most_likely < std::min(most, kSlack * sum.counted);
 }
 
 Gain GainFlow::On(ServiceId dependency) const {

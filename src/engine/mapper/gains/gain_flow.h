@@ -29,8 +29,9 @@ class GainFlow {
   GainFlow(const CallGraph& graph, const Catalog& catalog, ServiceId from);
 
   Gain On(ServiceId dependency) const;
-  // The estimate, with all that the samples are too small to have shown. It is infinite if a way is hidden.
-  double MostLikely(ServiceId dependency) const;
+  // Whether calls that lead there go on, and the samples show that hardly any are waited for: fewer than
+  // `most` for each request, and under a tenth of what the counts alone would suggest.
+  bool IsUnawaited(ServiceId dependency, double most) const;
 
  private:
   // Calls, for each request of `from_`.
@@ -38,8 +39,11 @@ class GainFlow {
     double low = 0;
     double estimate = 0;
     double high = 0;
-    bool seen = false;  // `high` is more than the allowance for a small sample
-    double most_likely = 0;
+    bool seen = false;       // `high` is more than the allowance for a small sample
+    double most_likely = 0;  // the estimate, with all that the samples are too small to have shown
+    double counted = 0;      // if all requests were alike, and waited for all of their calls
+
+    Flow& operator+=(const Flow& more);
   };
   // What reaches a service from one of its callers.
   struct Inflow {

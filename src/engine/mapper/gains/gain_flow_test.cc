@@ -101,6 +101,14 @@ TEST_F(Gains, TracesTellOneClientsRequestsFromAnothers) {
 TEST_F(Gains, ACallWhoseReplyIsIgnoredPassesNothingOn) {
   Trace(kFront, kNoHost, kRequests, kStore, 1, 0);
   EXPECT_LT(On(kStore).high(), 0.01);
+  EXPECT_TRUE(GainFlow(graph_, catalog_, kFront).IsUnawaited(kStore, 0.05));
+}
+
+TEST_F(Gains, ACallThatIsTooRareForTheSampleIsNotShownToBeUnawaited) {
+  told_[kApp].mutable_calls(0)->set_counts(0, 1);
+  Trace(kFront, kNoHost, kRequests, kStore, 0, 0);
+  EXPECT_LT(On(kStore).estimate(), 0.01);
+  EXPECT_FALSE(GainFlow(graph_, catalog_, kFront).IsUnawaited(kStore, 0.05));
 }
 
 TEST_F(Gains, BecomeUnknownAgainOnceNothingIsTraced) {
