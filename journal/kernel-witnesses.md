@@ -70,3 +70,57 @@ In the second case, program order needs no ground for the later steps. A delay t
 7. **The reply's wake-up is the one within 0.3 ms of its arrival.** Another may fall there by chance, but not again and again.
 
 `kLinked` and `closed` assume much more, and prove nothing alone. `kIgnored` is exact but for the link from the call to its request.
+
+## What each rule gains
+
+The lab in `tests/threads` recorded 145 true cells and 35 false ones on 21 runtimes, after the last change of a rule. The machine's load was over twice its cores. The same events were then linked with one rule left out at a time.
+"Released" is the mean over the true cells, for a request's last call and for the one before it. Cells with two parallel calls can reach only half.
+
+| Left out | Released, % | Wrongly released, of 4,691 | Scenes with over 5% wrong |
+| --- | --- | --- | --- |
+| nothing | 66.3; 57.5 | 0 | 0 |
+| the ground "alone" | 58.5; 50.8 | 0 | 0 |
+| program order | 58.5; 46.4 | 0 | 0 |
+| brief runs | 64.9; 56.3 | 0 | 0 |
+| long runs inside a job | 65.1; 56.4 | 0 | 0 |
+| passing over Go's monitor | 65.3; 56.2 | 0 | 0 |
+| a socket's history, for a reply that comes before the sleep | 64.8; 56.1 | 0 | 0 |
+| the same for "alone" | 66.4; 57.2 | 0 | 0 |
+| that timers and other inputs end "alone" | 68.3; 59.6 | 579 | 16 |
+| rivals within the request | 67.3; 58.6 | 141 | 2 |
+| sleeps that absorb a delay | 66.8; 57.9 | 27 | 1 |
+| the limit of 1.5 ms | 68.5; 59.6 | 13 | 1 |
+| distrust after a job is taken over | 66.3; 57.5 | 9 | 0 |
+| the stack pointer, for sleeps on a futex | 66.2; 57.8 | 3 | 0 |
+| watchdogs | 66.5; 57.7 | 0 | 0 |
+
+The grounds overlap, so a small loss in the mean can be most of one runtime's witnesses. The rule for a quick reply under "alone" gains almost nothing here, since the lab's callees are slower than a sleep. It is meant for a cache on the caller's own CPUs, and that gain was not measured by itself.
+Watchdogs are also covered in the lab by rivals and by distrust, and only a unit test needs them. None of 13,382 background and unawaited calls in the true cells was released. Nine releases named the wrong request, eight of them in a consumer that was seldom idle.
+
+Consumers of real queues, at 12 messages a second with two calls and 5 ms of work, had 92% of their last calls released with `pika` and with Redis's `BLPOP`, and 57% with RabbitMQ's Java client. That was one run of a script that is not kept.
+
+## The hooks
+
+| Option | Verdict |
+| --- | --- |
+| `sock_send_length` and `sock_recv_length` | Rejected by reading. Linux 6.1 lacks them, they miss pipes, connects and accepts, and a send is reported only after its receiver may have run |
+| `fentry` on the protocols' functions | Rejected by reading. It takes over a dozen functions whose names change, and a function takes at most 38 programs, so a lab of many agents on one kernel would fail |
+| **`sys_enter` and `sys_exit`,** with `sched_switch`, `sched_waking`, `sched_wakeup_new` and `hrtimer_start` | Chosen: one program for every kernel. It misses `io_uring`, which was therefore not tried |
+
+The price is paid by other tasks. In six runs on an idle virtual machine, `getppid` took 212 to 253 ns bare, 419 to 506 ns while another process was followed, and 580 to 657 ns when followed.
+A TCP round trip between two threads took 18 to 22 µs, 19 to 24 µs, and 27 to 29 µs. We had guessed 50 ns for other tasks. The check that skips them is one load from a table, so the rest is presumably the kernel's dispatch.
+Linux 6.1 follows a request rightly under emulation, where times mean nothing.
+
+An arrival needs no hook: `tcp_mstamp` at the read is the last packet's time. The clock's tick passes `hrtimer_start` too, which shows threads that spin.
+
+## What failed
+
+- **Program order for a handler that parks on a futex.** It may wait for any of several results. Rivals now count there, which took Java's `HttpClient.send` from 53% to 17% beside an unawaited call.
+- **256 bytes as the depth of a job.** Python 3.11 runs its frames without C's stack, and its `sleep` lies 240 bytes below its pool. With 128, and with the place of a sleep that began before the following, gunicorn's naps went from 33% to 100%.
+- **One request for each turn of a connection.** A gRPC server with six requests open had 1 to 3% released, and 53% once each send answered the request that it is linked to.
+- **Trusting the order of replies on a shared connection.** Python's gRPC client gave 13 of 900 calls to the wrong request, because any waiting handler reads for all. A reply that overlapped others and woke another handler is now unknown.
+  Giving the reply to the handler that it wakes would mend recall, but the request would then be chosen after the coin. It was not built.
+- **Any reply without a request as a delivery.** That made consumers of background loops. A consumer must now wait for its queue an eighth of the time.
+- **The first argument for program order,** which an independent review broke on ordinary code: [a later sleep absorbs a timeout](bugs/witness-trusted-a-sleep-that-a-timeout-ends.md).
+
+Two ways to more recall were not built. A JVM's periodic thread spoils "alone" for about half of all runs of 20 ms, but can't be told from a timer wheel. And a tick could show that Go's handler ran just after the reply, for about a third of replies.

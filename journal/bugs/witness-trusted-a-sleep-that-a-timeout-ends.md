@@ -1,0 +1,18 @@
+# A blocked call was taken for a wait, though its timeout ended first
+
+**Found** by an independent review of the witnesses on real processes, before any release. A handler makes a best-effort call with a timeout of 20 ms, and then waits for a query of 40 ms that it had begun before.
+In Go and Java, 35 to 63% of such replies were released, though freezing the callee moved no answer.
+
+**Cause.** The argument said that a blocked thread can't answer, and so that later steps need no ground. That shows only that the answer follows the end of the sleep, which a timeout also brings.
+All 26 false scenes had a reply that made the answer later by accident. None had one that made no difference at all, because a test by lateness can't be fooled by those. A test by witness can.
+
+**Fix.** Each step says whether its work slept. If one did, no timeout may have been due before the answer. `SO_RCVTIMEO` is now read from the socket. None of the review's ten such scenes has a release, and two are in the lab.
+Go's naps after a blocked call fell from about 80% released to 44%.
+
+**The same review found three guesses that were never checked:**
+
+| The guess | What broke it | Now |
+| --- | --- | --- |
+| A poll of one descriptor waits for the call's socket | A poll of an epoll's descriptor: 97% wrongly released | The sleep names its socket |
+| On a connection's second turn, an early send is TLS's tickets | A WebSocket's close frame after unawaited work: 100% | The first turn must be as long as a certificate, and the later send longer than a goodbye |
+| A call after an answer is that request's afterwork | A goroutine that calls for all handlers: 63 to 86% wrongly ignored | A reply that leads to another handler's send is unknown |
