@@ -29,8 +29,8 @@ enum class Carrier : uint8_t {
 };
 
 // One call whose links lead back to a request. Only what came before the call decides which request that is,
-// so no coin on the reply can change it, or whether the call is listed. A reply that comes in pieces, as after
-// TLS's tickets, has a row for each of the first three, all with the same `called`.
+// so no coin on the reply can change it, or whether the call is listed. A reply that comes in pieces, as
+// after TLS's tickets, has a row for each of the first three, all with the same `called`.
 struct CallTrace {
   static constexpr Offset kNever = INT32_MAX;
 
