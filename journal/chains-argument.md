@@ -68,7 +68,7 @@ Each chain of services is one test, with a tally for each step. A step's trial c
 
 ### Steps that can't be held
 
-Nothing is held on a Unix socket, or between a service and itself. Such an answer hands on the coin of the last call behind it, on the same host and clock. The client's step then bets as above, with its reply due that much earlier.
+Nothing is held on a Unix socket, or between a service and itself, and then not between it and any neighbour either, since its injector knows clients only by their addresses. Such an answer hands on the coin of the last call behind it, on the same host and clock. The client's step then bets as above, with its reply due that much earlier.
 
 That needs the hold to have delayed the answer in full. So the coin comes only from a call with no other call beside it and no linked call after it, in a kind that has a margin. A mark that looked unheld below loses above too, and above it must be linked.
 A server that sleeps until a tick after its last call still swallows the hold. A false edge then needs its client's unrelated answer to follow that tick, and to be linked to the reply.

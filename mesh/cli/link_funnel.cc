@@ -13,8 +13,10 @@ void LinkFunnel::Add(const Catalog& catalog, const HostSpan& span) {
     const Owner& owner = span.owners[place];
     return owner.services.size() == 1 ? catalog.service(owner.services[0]).name() : "[" + owner.name + "]";
   };
+  absl::flat_hash_set<uint32_t> tried;
   absl::flat_hash_set<uint32_t> marked;
   for (const ReplyTrial& trial : span.reply_trials) {
+    tried.insert(trial.name);
     if (trial.coin.marked) marked.insert(trial.name);
   }
   absl::flat_hash_map<uint32_t, Counts*> replies;
@@ -28,6 +30,7 @@ void LinkFunnel::Add(const Catalog& catalog, const HostSpan& span) {
       replies[reply.name] = &counts;
       ++counts.replies;
       counts.followed += reply.at < span.owners[channel.owner].followed_until ? 1 : 0;
+      counts.trials += tried.count(reply.name);
       counts.marks += marked.count(reply.name);
     }
   }
@@ -47,18 +50,19 @@ void LinkFunnel::Add(const Catalog& catalog, const HostSpan& span) {
 }
 
 std::string LinkFunnel::Table() const {
-  constexpr const char* kLine = "{:36} {:>8} {:>8} {:>8} {:>8} {:>6} {:>8} {:>7} {:>6} {:>8} {:>6} {:>8}\n";
+  constexpr const char* kLine =
+      "{:36} {:>8} {:>8} {:>8} {:>8} {:>6} {:>8} {:>7} {:>6} {:>8} {:>7} {:>6} {:>8}\n";
   std::string table = fmt::format(kLine, "call", "replies", "followed", "rows", "answered", "closed",
-                                  "delivery", "ignored", "linked", "released", "marks", "with row");
+                                  "delivery", "ignored", "linked", "released", "trials", "marks", "with row");
   for (auto [pair, counts] : pairs_) {
     const auto share = [rows = counts.rows](uint64_t count) {
       return rows == 0 ? "-" : fmt::format("{}%", 100 * count / rows);
     };
-    table +=
-        fmt::format(kLine, pair.first + " > " + pair.second, counts.replies, counts.followed, counts.rows,
-                    share(counts.answered), share(counts.closed), share(counts.deliveries),
-                    share(counts.witnesses[Witness::kIgnored]), share(counts.witnesses[Witness::kLinked]),
-                    share(counts.witnesses[Witness::kReleased]), counts.marks, counts.marked_rows);
+    table += fmt::format(
+        kLine, pair.first + " > " + pair.second, counts.replies, counts.followed, counts.rows,
+        share(counts.answered), share(counts.closed), share(counts.deliveries),
+        share(counts.witnesses[Witness::kIgnored]), share(counts.witnesses[Witness::kLinked]),
+        share(counts.witnesses[Witness::kReleased]), counts.trials, counts.marks, counts.marked_rows);
   }
   return table;
 }

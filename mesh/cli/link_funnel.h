@@ -24,6 +24,7 @@ class LinkFunnel {
     uint64_t closed = 0;
     uint64_t deliveries = 0;
     std::map<ripplemap::Witness, uint64_t> witnesses;
+    uint64_t trials = 0;
     uint64_t marks = 0;
     uint64_t marked_rows = 0;
   };

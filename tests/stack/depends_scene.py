@@ -30,13 +30,14 @@ ON_APP: list[dict[str, Any]] = [
     {"name": "consumer", "unit": "consumer"},
 ]
 WAITS = {"web php", "web sessions", "php sessions", "web python", "web ledger", "python ledger",
-         "pod stock", "reports audit", "consumer mailer"}
+         "pod stock", "reports audit", "web reports", "web audit", "consumer mailer"}
 # A consumer stops with its queue, but it has no request that waits for that.
 UNDECIDED = {"consumer queue"}
 FILES = {
     "nginx.conf": """daemon off; worker_processes 2; pid /run/nginx.pid; error_log stderr; events {}
         http { access_log off; server { listen 8001;
             location /python { proxy_pass http://unix:/run/python.sock; }
+            location /outer { proxy_pass http://127.0.0.1:8003; }
             location /php { include /etc/nginx/fastcgi_params; fastcgi_param SCRIPT_FILENAME /run/index.php;
                             fastcgi_pass unix:/run/php.sock; } } }""",
     # Each worker is replaced after about 20 s.

@@ -125,12 +125,12 @@ class ChainTests::Climb {
 };
 
 void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
-                         pb::HostReport& report) {
+                         pb::HostReport& report, const std::set<ServiceId>& sparing) {
   span_ = span.span;
   std::erase_if(kept_,
                 [&](const Kept& kept) { return kept.span >= span_ || kept.span < span_ - kSpansKept; });
   Climb climb(span.host);
-  Kept now{.span = span_, .steps = calls_.Add(catalog, span)};
+  Kept now{.span = span_, .steps = calls_.Add(catalog, span, sparing)};
   now.chains.resize(now.steps.size());
   for (size_t i = 0; i < now.steps.size(); ++i) {
     if (now.steps[i].caller != now.steps[i].callee) climb.Pass({}, i, now);

@@ -15,9 +15,9 @@ namespace ripplemap {
 // for the others whatever they are. docs/internals/held-replies.md gives the argument.
 class ChainTests {
  public:
-  // Give it the spans in order, after ShownAnswers has marked them.
+  // Give it the spans in order, after ShownAnswers has marked them. `sparing` is as in OwnCalls.
   void Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
-               pb::HostReport& report);
+               pb::HostReport& report, const std::set<ServiceId>& sparing = {});
   // Asks for marks on the steps that the briefing has as open.
   void AddWishes(const pb::Briefing& briefing, pb::Wishes& wishes) const;
 

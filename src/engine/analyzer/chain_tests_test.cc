@@ -117,7 +117,7 @@ class Chains : public testing::Test {
       for (const HostId host : {kApp, kData}) {
         pb::HostReport report;
         report.set_span(span_);
-        hosts_[host].Analyze(catalog_, briefings_[host], spans_[host], report);
+        hosts_[host].Analyze(catalog_, briefings_[host], spans_[host], report, sparing_);
         for (const pb::Evidence& evidence : report.evidence())
           steps_[FromOf(evidence.claim())].Add(evidence, span_);
         for (const pb::Relay& relay : report.relays()) *briefings_.at(relay.server()).add_relays() = relay;
@@ -143,13 +143,12 @@ class Chains : public testing::Test {
     return pairs;
   }
 
-  // side serves front over a Unix socket, and works long after its call to store.
-  Call AskSide(Call call) {
+  // side serves front within the host, and works long after its call to store.
+  Call AskSide(Call call, Carrier carrier = Carrier::kUnix) {
     const Offset answered = call.replied + 10'000;
     const uint32_t answer =
-        Serve({.service = kSide, .answered = answered, .calls = {call}, .carrier = Carrier::kUnix});
-    return {
-        .callee = kSide, .replied = answered, .witness = kLinked, .reply = answer, .carrier = Carrier::kUnix};
+        Serve({.service = kSide, .answered = answered, .calls = {call}, .client = kApp, .carrier = carrier});
+    return {.callee = kSide, .replied = answered, .witness = kLinked, .reply = answer, .carrier = carrier};
   }
 
   // store asks names, and front gets its answer.
@@ -167,6 +166,7 @@ class Chains : public testing::Test {
   const Catalog catalog_{TestCatalog()};
   std::map<ServiceId, Steps> steps_;
   int marks_ = 0;
+  std::set<ServiceId> sparing_;
 
  private:
   static Channel& ChannelOf(HostSpan& span, bool inbound, ServiceId service, uint32_t owner) {
@@ -285,6 +285,19 @@ TEST_F(Chains, AHoldBehindAUnixSocketProvesBothSteps) {
   Run(script);
   EXPECT_TRUE(Depends(kFront, kSide));
   EXPECT_EQ(steps_[kFront].Prove(kStore, kThreshold).value().through, Steps::Through{kSide});
+}
+
+TEST_F(Chains, SoDoesOneBehindAServiceThatHoldsNoReplyToItsNeighbours) {
+  const auto script = [&] {
+    const Call call = AskSide(Due(1000, kReleased), Carrier::kNetwork);
+    Serve({.answered = call.replied + 200, .calls = {call}});
+  };
+  Run(script);
+  EXPECT_FALSE(Depends(kFront, kSide));
+  sparing_ = {kSide};
+  Run(script);
+  EXPECT_TRUE(Depends(kFront, kSide));
+  EXPECT_TRUE(Depends(kFront, kStore));
 }
 
 TEST_F(Chains, AnAnswerThatKeepsStepWithAUnixServerIsExposedByHoldsBehindIt) {

@@ -60,7 +60,8 @@ struct HostAnalyzer::State {
     std::erase_if(services,
                   [&](const auto& entry) { return std::ranges::find(here, entry.first) == here.end(); });
     answers.Mark(span);
-    if (tick.us() <= kHoldError) chains.Analyze(catalog, briefing, span, report);
+    if (tick.us() <= kHoldError)
+      chains.Analyze(catalog, briefing, span, report, own_calls.SparingNeighbours(span.host));
     const StreamMaker maker(span, tick.us());
     for (const ServiceId service : here) services.try_emplace(service, service);
     size_t messages = 0;

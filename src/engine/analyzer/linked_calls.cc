@@ -42,8 +42,8 @@ typename Map::mapped_type Lookup(const Map& map, const typename Map::key_type& k
 // The work on one span.
 class LinkedCalls::Join {
  public:
-  Join(const Catalog& catalog, const HostSpan& span, LinkedCalls& host)
-      : catalog_(catalog), span_(span), host_(host) {
+  Join(const Catalog& catalog, const HostSpan& span, const std::set<ServiceId>& sparing, LinkedCalls& host)
+      : catalog_(catalog), span_(span), sparing_(sparing), host_(host) {
     for (const Channel& channel : span.channels) Index(channel);
     for (const ReplyTrial& trial : span.reply_trials)
       AddUnique(coins_, {trial.service, trial.name}, trial.coin);
@@ -151,8 +151,10 @@ class LinkedCalls::Join {
       row.replied = place.message->at;
       until = std::min(until, place.channel->recorded_until);
       if (!thinned_.contains(call.callee)) call.coin = Lookup(coins_, {call.callee, row.reply});
-      call.handed = std::ranges::count(span_.owners[row.owner].services, call.callee) > 0 &&
-                    !call.coin.flipped() && place.channel->peers[place.message->peer].host == span_.host;
+      const bool is_spared = sparing_.contains(call.callee) ||
+                             std::ranges::count(span_.owners[row.owner].services, call.callee) > 0;
+      call.handed =
+          is_spared && !call.coin.flipped() && place.channel->peers[place.message->peer].host == span_.host;
     }
     if (call.handed) {
       const HandedCoin handed = Lookup(handed_, {row.call, row.reply});
@@ -240,6 +242,7 @@ class LinkedCalls::Join {
 
   const Catalog& catalog_;
   const HostSpan& span_;
+  const std::set<ServiceId>& sparing_;
   LinkedCalls& host_;
   absl::flat_hash_map<uint32_t, Place> replies_;
   absl::flat_hash_map<uint32_t, Place> answers_;
@@ -260,7 +263,8 @@ LinkedCalls::Link& LinkedCalls::LinkOf(Pair pair, SpanId span) {
   return entry->second;
 }
 
-std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const HostSpan& span) {
+std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const HostSpan& span,
+                                                const std::set<ServiceId>& sparing) {
   std::erase_if(
       links_, [&](const auto& entry) { return std::abs(span.span - entry.second.last_seen) > kLifeOfLink; });
   for (auto& [pair, link] : links_) {
@@ -269,7 +273,7 @@ std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const Ho
   }
   if (span.traces.empty()) return {};
   for (auto& [service, work] : work_) work *= 1 - kWeightOfSpan;
-  return Join(catalog, span, *this).Run();
+  return Join(catalog, span, sparing, *this).Run();
 }
 
 }  // namespace ripplemap

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -53,7 +54,9 @@ class LinkedCalls {
   };
 
   // Give it the spans in order, after ShownAnswers has marked them. The result is by rising `reply`.
-  std::vector<Step> Add(const Catalog& catalog, const HostSpan& span);
+  // The services in `sparing` hold no reply to a client on this host.
+  std::vector<Step> Add(const Catalog& catalog, const HostSpan& span,
+                        const std::set<ServiceId>& sparing = {});
   const std::map<Pair, Link>& links() const { return links_; }
 
  private:

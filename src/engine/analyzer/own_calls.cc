@@ -168,6 +168,14 @@ bool OwnCalls::Add(const Catalog& catalog, const HostSpan& span) {
   return news;
 }
 
+std::set<ServiceId> OwnCalls::SparingNeighbours(HostId host) const {
+  std::set<ServiceId> sparing;
+  for (const auto& [service, clients] : clients_) {
+    if (clients.own.contains({host, {}}) || clients.own.contains(kEveryClient)) sparing.insert(service);
+  }
+  return sparing;
+}
+
 void OwnCalls::AddWishes(pb::Wishes& wishes) const {
   for (const auto& [service, clients] : clients_) {
     pb::Wish& wish = *wishes.add_list();

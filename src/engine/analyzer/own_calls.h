@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "engine/analyzer/returning_calls.h"
 #include "engine/span/host_span.h"
@@ -20,6 +21,8 @@ class OwnCalls {
   // Returns whether it has found a new one.
   bool Add(const Catalog& catalog, const HostSpan& span);
   void AddWishes(pb::Wishes& wishes) const;
+  // The services whose replies to the other programs of their own host are therefore never held.
+  std::set<ServiceId> SparingNeighbours(HostId host) const;
 
  private:
   // A host, or else an address outside the catalog. With neither, it stands for every client.

@@ -75,7 +75,7 @@ def users() -> None:
         lambda: get(f"http://{APP}:8001/php"),
         lambda: get(f"http://{APP}:8001/python"),
         lambda: ask(APP, 8002),
-        lambda: get(f"http://{APP}:8003/outer"),
+        lambda: get(f"http://{APP}:8001/outer"),
         lambda: (queue.sendall(b"RPUSH jobs %d\r\n" % random.randrange(10**6)), queue.recv(256)),
     ):
         threading.Thread(target=at_random, args=(action,)).start()
