@@ -48,7 +48,7 @@ Proofs come much more slowly when the services compete for CPU, since their work
 With `--softflowd`, softflowd records each host and the agents only inject. Flow records show no call over a pool, so this option also turns HTTP keep-alive off. The data servers keep their pools.
 
 In one run of 20 minutes on about three cores, from before the last changes to the check on chains, 45 of the pairs that suffered were joined by new connections alone.
-[Flow records](../docs/internals/depends-from-flows.md) proved six of them, all direct, and no other pair. Five gains were within 5% of the true 1. The sixth was given as 3.0, with an interval of 0.3 to 4.1.
+[Flow records](depends-from-flows.md) proved six of them, all direct, and no other pair. Five gains were within 5% of the true 1. The sixth was given as 3.0, with an interval of 0.3 to 4.1.
 
 ## A run on 22 machines
 

@@ -36,7 +36,8 @@ struct RunOptions {
 };
 
 void Run(const RunOptions& options) {
-  const Mesh mesh = LoadMeshWithSensor(options.mesh, options.sensor);
+  Mesh mesh = LoadMeshWithSensor(options.mesh, options.sensor);
+  if (options.softflowd) ExportAll(mesh);
   const std::filesystem::path out = options.out;
   EnterLab(out);
   std::cout << fmt::format("Starting a cluster, and {} services on {} hosts. Logs are in {}\n",
@@ -44,7 +45,7 @@ void Run(const RunOptions& options) {
             << std::flush;
   LiveMesh live(mesh, options.seed, out, {}, options.lab);
   std::vector<ripplemap::Process> exporters;
-  if (options.softflowd) exporters = RecordWithSoftflowd(live, out);
+  if (std::ranges::any_of(mesh.hosts, &Host::exported)) exporters = RecordWithSoftflowd(live, out);
   if (options.placebo) live.NeutralizeInjectors();
   MapWatcher watcher(live.control(), mesh, out, options.snapshots);
   const Micros start = live.StartTraffic(options.seconds);

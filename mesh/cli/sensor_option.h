@@ -18,7 +18,10 @@ inline void AddSensorOption(CLI::App& command, std::string& sensor) {
 // With an empty `sensor`, each host keeps its own.
 inline Mesh LoadMeshWithSensor(const std::filesystem::path& path, const std::string& sensor) {
   Mesh mesh = LoadMesh(path);
-  for (Host& host : mesh.hosts) host.sensor = ParseSensor(sensor).value_or(host.sensor);
+  for (Host& host : mesh.hosts) {
+    host.sensor = ParseSensor(sensor).value_or(host.sensor);
+    host.exported &= sensor.empty();
+  }
   return mesh;
 }
 

@@ -30,6 +30,7 @@ struct Arguments {
   std::string method = "ripplemap";
   std::string sensor;
   bool event_loops = false;
+  bool exporters = false;
   ripplemap::MapperOptions mapper;
   baselines::BaselineOptions baseline;
   sim::TrafficOptions traffic{.threads = static_cast<unsigned>(tbb::info::default_concurrency())};
@@ -47,6 +48,7 @@ void RunSimulation(const Arguments& arguments) {
   for (Service& service : mesh.services) {
     if (arguments.event_loops) service.runtime = Runtime::kLoop;
   }
+  if (arguments.exporters) ExportAll(mesh);
   const sim::SimulationOptions options{.seconds = static_cast<double>(arguments.seconds),
                                        .traffic = arguments.traffic};
   const std::unique_ptr<Method> method = MakeMethod(mesh, arguments);
@@ -92,6 +94,9 @@ void AddSimulateCommand(CLI::App& app) {
   AddSensorOption(*command, arguments->sensor);
   command->add_flag("--event-loops", arguments->event_loops,
                     "Make every service an event loop, as `run` does, whatever its runtime");
+  command
+      ->add_flag("--exporters", arguments->exporters, "Record flows to 1 ms, and let the agents only inject")
+      ->excludes("--sensor");
   AddCloudOptions(*command, arguments->traffic.physics);
   AddRealismOptions(*command, arguments->traffic.realism);
   command->add_option("--method", arguments->method, "What makes the map")

@@ -37,6 +37,7 @@ void SetSensor(const Host& host, const fs::path& cluster) {
   ripplemap::pb::Config config;
   ripplemap::ParseYaml(ripplemap::ReadFile(file), file, config);
   config.mutable_agent()->set_sensor(std::string(SensorName(host.sensor)));
+  config.mutable_agent()->set_inject_only(host.exported);
   ripplemap::WriteFile(file, ripplemap::ToYaml(config));
 }
 

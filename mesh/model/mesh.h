@@ -38,7 +38,9 @@ struct Host {
   RecordClock clock;
   uint32_t timestamp_resolution_us = 1;
   ripplemap::Sensor sensor = ripplemap::Sensor::kOwners;
-  bool agent = true;  // or else the catalog says that it has none
+  bool agent = true;      // or else the catalog says that it has none
+  bool exported = false;  // a flow exporter records it, so its sensor is kConnections. Its agent only injects
+  bool dedicated = false;  // as in the catalog
 };
 
 struct BurstsShape {

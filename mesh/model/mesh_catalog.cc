@@ -17,6 +17,7 @@ ripplemap::pb::Catalog MeshCatalog(const Mesh& mesh, const HostAddresses& addres
     entry.set_name(mesh.hosts[id].name);
     entry.set_site(mesh.sites[mesh.hosts[id].site]);
     entry.set_agentless(!mesh.hosts[id].agent);
+    entry.set_dedicated(mesh.hosts[id].dedicated);
     for (const std::string& address : addresses(id)) entry.add_addresses(address);
   }
   for (const Service& service : mesh.services) {

@@ -135,12 +135,19 @@ class MeshReader {
   }
 
   void ReadHost(const Field& field) {
-    field.AllowOnly({"name", "site", "clock", "timestamp_resolution_us", "sensor", "agent"});
+    field.AllowOnly(
+        {"name", "site", "clock", "timestamp_resolution_us", "sensor", "agent", "exported", "dedicated"});
     Host host{.name = hosts_.Add(field.Get("name")), .site = sites_.Find(field.Get("site"))};
     if (auto f = field.Find("clock")) host.clock = ReadClock(*f);
     if (auto f = field.Find("timestamp_resolution_us")) host.timestamp_resolution_us = f->Whole(1);
     if (auto f = field.Find("sensor")) host.sensor = ReadSensor(*f);
     if (auto f = field.Find("agent")) host.agent = f->Bool();
+    if (auto f = field.Find("dedicated")) host.dedicated = f->Bool();
+    if (auto f = field.Find("exported"); f && f->Bool()) {
+      if (field.Find("sensor")) f->Fail("such a host has no sensor");
+      host.exported = true;
+      host.sensor = ripplemap::Sensor::kConnections;
+    }
     mesh_.hosts.push_back(std::move(host));
   }
 

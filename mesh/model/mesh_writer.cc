@@ -78,7 +78,9 @@ class MeshWriter {
     if (!host.clock.steps.empty()) clock["steps"] = ToJson(host.clock.steps);
     if (!clock.is_null()) json["clock"] = clock;
     SetUnless(1, json, "timestamp_resolution_us", host.timestamp_resolution_us);
-    if (host.sensor != Host().sensor) json["sensor"] = SensorName(host.sensor);
+    if (host.exported) json["exported"] = true;
+    if (host.dedicated) json["dedicated"] = true;
+    if (host.sensor != Host().sensor && !host.exported) json["sensor"] = SensorName(host.sensor);
     if (!host.agent) json["agent"] = false;
     return json;
   }

@@ -51,6 +51,9 @@ inline std::string_view SensorName(ripplemap::Sensor sensor) {
 }
 std::optional<ripplemap::Sensor> ParseSensor(std::string_view name);
 
+// Has a flow exporter record every host, with stamps of a millisecond unless the host's are coarser.
+void ExportAll(Mesh& mesh);
+
 inline bool ExistsAt(const Call& call, double elapsed_s) {
   return call.from_s <= elapsed_s && elapsed_s < call.until_s;
 }

@@ -29,9 +29,10 @@ std::string TakeExports(LiveMesh& live) {
   Reconfigure(live.crew().Find(kCollector), [&](pb::Config& config) {
     pb::FlowExports& exports = *config.mutable_collector()->mutable_flow_exports();
     exports.set_listen(listen);
-    for (const std::string& address : live.deployment().host_addresses) {
+    for (size_t host = 0; host < live.deployment().mesh.hosts.size(); ++host) {
+      if (!live.deployment().mesh.hosts[host].exported) continue;
       pb::FlowExports::Exporter& exporter = *exports.add_exporters();
-      exporter.set_address(address);
+      exporter.set_address(live.deployment().host_addresses[host]);
       exporter.set_delay_seconds(kDelaySeconds);
     }
   });
@@ -42,7 +43,7 @@ ripplemap::Process StartSoftflowd(const std::string& host, const std::string& co
                                   const fs::path& out) {
   const std::vector<std::string> command = absl::StrSplit(
       fmt::format(
-          "softflowd -d -N -i any -n {} -v 10 -A micro -m 200000 -t tcp.fin=1 -t tcp.rst=1 -t maxlife=5 "
+          "softflowd -d -N -i any -n {} -v 10 -A milli -m 200000 -t tcp.fin=1 -t tcp.rst=1 -t maxlife=5 "
           "-t expint=1 -c /run/{}.ctl",
           collector, host),
       ' ');
@@ -56,8 +57,7 @@ std::vector<ripplemap::Process> RecordWithSoftflowd(LiveMesh& live, const fs::pa
   const std::string collector = TakeExports(live);
   std::vector<ripplemap::Process> exporters;
   for (const Host& host : live.deployment().mesh.hosts) {
-    live.crew().Find(host.name).program.Stop();
-    exporters.push_back(StartSoftflowd(host.name, collector, out));
+    if (host.exported) exporters.push_back(StartSoftflowd(host.name, collector, out));
   }
   return exporters;
 }

@@ -8,8 +8,8 @@
 
 namespace ripplemesh {
 
-// Starts softflowd on each host, in place of its agent. Call it before the traffic starts. The
-// exporters run for as long as the result lives, and log into `out`/logs.
+// Starts softflowd on each host that is `exported`, with stamps of 1 ms. Call it before the traffic starts.
+// The exporters run for as long as the result lives, and log into `out`/logs.
 std::vector<ripplemap::Process> RecordWithSoftflowd(LiveMesh& live, const std::filesystem::path& out);
 
 }  // namespace ripplemesh

@@ -9,7 +9,7 @@ namespace ripplemesh {
 Kind KindOf(const ripplemap::pb::Edge& edge) {
   const auto* name = std::ranges::find(kKindNames, edge.kind());
   if (name == kKindNames.end() || *name == kKindNames[kWaits]) {
-    throw ripplemap::Error("edges: {} -> {}: kind: \"{}\" is not calls, reaches, precedes or depends",
+    throw ripplemap::Error("edges: {} -> {}: kind: \"{}\" is not calls, drives, reaches, precedes or depends",
                            edge.from(), edge.to(), edge.kind());
   }
   return kKinds[name - kKindNames.begin()];

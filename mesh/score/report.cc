@@ -132,11 +132,18 @@ std::string FormatScore(const MapScore& score) {
   add_row("due calls", score.due_recall, score.own_due_recall, "-", "-");
   for (const Kind kind : kKinds) {
     const MapScore::OfKind& row = score.kinds[kind];
+    if (kind == kDrives && row.false_claims.whole == 0) continue;
     add_row(kKindNames[kind], row.recall, row.own_recall,
             fmt::format("{} of {}", row.false_claims.part, row.false_claims.whole), row.stale);
   }
   text += fmt::format("\nindirect reaches found:  {}\n", Text(score.indirect_recall));
   text += fmt::format("decoys published:        {} of {}\n", score.decoys.part, score.decoys.whole);
+  if (const size_t drives = score.kinds[kDrives].recall.part + score.drives_by_workers; drives > 0) {
+    text += fmt::format("due, as calls or drives: {}\n", Text(score.due_driven));
+    text += fmt::format(
+        "sound drives:            {}, of which {} are calls, and {} come only by shared workers\n", drives,
+        score.drives_of_calls, score.drives_by_workers);
+  }
   return text + GainsText(score);
 }
 
@@ -182,6 +189,9 @@ std::string FormatScoreJson(const Scorer& scorer, const MapScore& score, bool de
   }
   json["depends"].update(GainsJson(score));
   json["due_calls"] = RecallJson(score.due_recall, score.own_due_recall);
+  json["drives"].update({{"due_calls_or_drives", RecallJson(score.due_driven)},
+                         {"calls", score.drives_of_calls},
+                         {"by_shared_workers", score.drives_by_workers}});
   json["indirect_reaches"] = RecallJson(score.indirect_recall);
   json["decoys"] = {{"published", score.decoys.part}, {"planted", score.decoys.whole}};
   Json& missing = json["missing"] = Json::array();

@@ -68,6 +68,7 @@ MapScore Scorer::Score(const pb::Map& map) const {
     if (pair && relations_.Holds(kind, pair->first, pair->second)) return CountTrue(kind, *pair, score);
     if (pair && relations_.Allows(kind, pair->first, pair->second)) {
       score.by_blocked_workers += kind == kDepends ? 1 : 0;
+      score.drives_by_workers += kind == kDrives ? 1 : 0;
       return;
     }
     ++score.kinds[kind].false_claims.whole;
@@ -103,6 +104,7 @@ void Scorer::CountTrue(Kind kind, Pair pair, MapScore& score) const {
   ++counts.false_claims.whole;
   ++counts.recall.part;
   counts.own_recall.part += own_owner_[pair.first] ? 1 : 0;
+  if (kind == kDrives && relations_.Holds(kCalls, pair.first, pair.second)) ++score.drives_of_calls;
   if (kind == kReaches && !relations_.Holds(kCalls, pair.first, pair.second)) ++score.indirect_recall.part;
 }
 
@@ -117,6 +119,7 @@ std::vector<std::string> Scorer::Ties(Pair pair) const {
   const auto [from, to] = pair;
   std::vector<std::string> ties;
   for (const Kind kind : kKinds) {
+    if (kind == kDrives) continue;  // which adds nothing to `calls` and `reaches`
     if (relations_.Holds(kind, from, to)) ties.emplace_back(kKindNames[kind]);
     if (relations_.Holds(kind, to, from)) ties.push_back(fmt::format("{} in reverse", kKindNames[kind]));
   }
@@ -144,9 +147,12 @@ void Scorer::MarkStale(std::vector<WrongClaim>& wrong) const {
 
 void Scorer::ListMisses(const pb::Map& map, MapScore& score) const {
   absl::flat_hash_set<Pair> published;
+  absl::flat_hash_set<Pair> driven;
   for (const pb::Edge& edge : map.edges()) {
-    if (KindOf(edge) != kCalls) continue;
-    if (const auto pair = FindPair(edge.from(), edge.to())) published.insert(*pair);
+    const Kind kind = KindOf(edge);
+    if (kind != kCalls && kind != kDrives) continue;
+    if (const auto pair = FindPair(edge.from(), edge.to()))
+      (kind == kCalls ? published : driven).insert(*pair);
   }
   std::map<std::optional<Pair>, std::string> unresolved;
   for (const auto& entry : map.unresolved()) unresolved[FindPair(entry.from(), entry.to())] = entry.reason();
@@ -158,7 +164,9 @@ void Scorer::ListMisses(const pb::Map& map, MapScore& score) const {
     const size_t found = published.contains(pair) ? 1 : 0;
     if (edge.due) score.due_recall += {found, 1};
     if (edge.due && edge.own_owner) score.own_due_recall += {found, 1};
-    if (found == 1) continue;
+    const bool linked = found == 1 || driven.contains(pair);
+    if (edge.due) score.due_driven += {linked ? 1U : 0U, 1};
+    if (linked) continue;
     Miss& miss = score.misses.emplace_back(Miss{.edge = edge});
     if (const auto ripple = unresolved.find(pair); ripple != unresolved.end()) {
       miss.reason = "unresolved: " + ripple->second;

@@ -41,12 +41,16 @@ struct MapScore {
   std::array<OfKind, kKinds.size()> kinds;  // by Kind
   Share due_recall;
   Share own_due_recall;
+  Share due_driven;  // the due calls that are in the map as `calls` or as `drives`
+  // Of the `drives` that are not false: those that are true calls, and those that only shared workers allow.
+  size_t drives_of_calls = 0;
+  size_t drives_by_workers = 0;
   Share indirect_recall;          // of the `reaches` edges that are not also `calls`
   Share decoys;                   // published of planted
   size_t by_blocked_workers = 0;  // `depends` edges that only a blocked worker makes true
   GainScore gains;
   std::vector<WrongClaim> wrong;
-  std::vector<Miss> misses;  // every `calls` edge that is not in the map
+  std::vector<Miss> misses;  // every call that the map has neither as `calls` nor as `drives`
 
   size_t FalseClaims() const;
 };

@@ -66,6 +66,29 @@ Sets FindReaches(const Mesh& mesh, const EndpointGraph& graph) {
   return reaches;
 }
 
+// Those that a request leads one of the service's neighbours to call, or the service itself.
+Sets FindDrives(const Mesh& mesh, const EndpointGraph& graph) {
+  Sets drives = EmptySets(mesh.services.size(), mesh);
+  std::vector<std::vector<uint32_t>> endpoints(mesh.services.size());
+  for (uint32_t id = 0; id < graph.size(); ++id) endpoints[graph.ServiceOf(id)].push_back(id);
+  std::vector<uint32_t> last_reached_by(graph.size(), UINT32_MAX);
+  for (uint32_t from = 0; from < mesh.services.size(); ++from) {
+    const std::vector<uint32_t>& hosts = mesh.services[from].hosts;
+    for (std::vector<uint32_t> due = std::move(endpoints[from]); !due.empty();) {
+      const uint32_t id = due.back();
+      due.pop_back();
+      if (std::exchange(last_reached_by[id], from) == from) continue;
+      const bool beside =
+          std::ranges::find_first_of(hosts, mesh.services[graph.ServiceOf(id)].hosts) != hosts.end();
+      ForEachCall(graph.endpoint(id).steps, [&](const Call& call) {
+        if (beside) drives[from].Add(call.service);
+        due.push_back(graph.Target(call));
+      });
+    }
+  }
+  return drives;
+}
+
 // Two passes. Upwards: which services must have answered when an endpoint answers. Downwards: which
 // must have answered before some request to an endpoint can start.
 class PrecedesFinder {
@@ -153,10 +176,12 @@ Relations::Relations(const Mesh& snapshot) {
   background_ = FindBackgroundCalls(snapshot);
   true_[kReaches] = FindReaches(snapshot, graph);
   true_[kPrecedes] = PrecedesFinder(snapshot, graph).Find();
+  true_[kDrives] = FindDrives(snapshot, graph);
   FindDepends(snapshot, graph);
   for (Pairs& pairs : true_) {
     for (uint32_t service = 0; service < pairs.size(); ++service) pairs[service].Remove(service);
   }
+  FindContention(snapshot);
   FindDecoys(snapshot);
 }
 
@@ -195,6 +220,27 @@ void Relations::FindDepends(const Mesh& mesh, const EndpointGraph& graph) {
 size_t Relations::Count(Kind kind) const { return TotalSize(true_[kind]); }
 
 size_t Relations::DecoyCount() const { return TotalSize(decoys_); }
+
+// A request that takes one of a service's limited workers moves whatever queues behind it there.
+void Relations::FindContention(const Mesh& mesh) {
+  const Sets channels = FindChannels(mesh);
+  contended_ = EmptySets(mesh.services.size(), mesh);
+  for (uint32_t from = 0; from < contended_.size(); ++from) {
+    ServiceSet moved(mesh.services.size());
+    const auto queue_at = [&](uint32_t service) {
+      if (!mesh.services[service].workers) return;
+      moved.AddAll(true_[kReaches][service]);
+      moved.AddAll(true_[kPrecedes][service]);
+    };
+    queue_at(from);
+    true_[kReaches][from].ForEach(queue_at);
+    for (const uint32_t host : mesh.services[from].hosts) {
+      channels[host].ForEach([&](uint32_t callee) {
+        if (callee != from && moved.Has(callee)) contended_[from].Add(callee);
+      });
+    }
+  }
+}
 
 void Relations::FindDecoys(const Mesh& mesh) {
   const Sets channels = FindChannels(mesh);

@@ -10,10 +10,10 @@
 
 namespace ripplemesh {
 
-enum Kind : uint8_t { kCalls, kReaches, kPrecedes, kWaits, kDepends };
-inline constexpr std::array kKinds = {kCalls, kReaches, kPrecedes, kWaits, kDepends};
+enum Kind : uint8_t { kCalls, kReaches, kPrecedes, kWaits, kDepends, kDrives };
+inline constexpr std::array kKinds = {kCalls, kReaches, kPrecedes, kWaits, kDepends, kDrives};
 inline constexpr std::array<std::string_view, kKinds.size()> kKindNames = {"calls", "reaches", "precedes",
-                                                                           "waits", "depends"};
+                                                                           "waits", "depends", "drives"};
 
 // Which claims are true of a snapshot of a mesh, by the definitions in docs/internals/mesh-format.md. No
 // service is related to itself. Takes time and memory in proportion to calls times services / 64.
@@ -22,10 +22,11 @@ class Relations {
   explicit Relations(const Mesh& snapshot);
 
   bool Holds(Kind kind, uint32_t from, uint32_t to) const { return true_[kind][from].Has(to); }
-  // Whether it is true, or is neither owed nor false: a background call, or a `depends` that has no chain of
-  // waited calls, but can wait for a worker that is blocked on `to`.
+  // Whether it is true, or is neither owed nor false: a background call, a `depends` that has no chain of
+  // waited calls but can wait for a worker that is blocked on `to`, or a `drives` by way of shared workers.
   bool Allows(Kind kind, uint32_t from, uint32_t to) const {
     if (kind == kDepends) return blocked_on_[from].Has(to);
+    if (kind == kDrives) return Holds(kind, from, to) || contended_[from].Has(to);
     return Holds(kind, from, to) || ((kind == kCalls || kind == kReaches) && background_[from].Has(to));
   }
   bool IsBackground(Kind kind, uint32_t from, uint32_t to) const {
@@ -44,12 +45,14 @@ class Relations {
   using Pairs = std::vector<ServiceSet>;  // indexed by `from`
 
   void FindDepends(const Mesh& mesh, const EndpointGraph& graph);
+  void FindContention(const Mesh& mesh);
   void FindDecoys(const Mesh& mesh);
 
   std::array<Pairs, kKinds.size()> true_;
   Pairs background_;
   Pairs direct_;
   Pairs blocked_on_;  // with the true `depends`
+  Pairs contended_;
   Pairs decoys_;
 };
 

@@ -77,6 +77,10 @@ class BruteForce {
     if (!stack.empty()) Claim(kCalls, stack.back(), call.service);
     if (!stack.empty() && call.wait) Claim(kWaits, stack.back(), call.service);
     for (const uint32_t ancestor : stack) Claim(kReaches, ancestor, call.service);
+    for (const uint32_t ancestor : stack) {
+      if (mesh_.services[ancestor].hosts == mesh_.services[stack.back()].hosts)
+        Claim(kDrives, ancestor, call.service);
+    }
     std::set<size_t> earlier = {start};
     while (!earlier.empty()) {
       const Moment& moment = moments_[earlier.extract(std::prev(earlier.end())).value()];
@@ -117,8 +121,8 @@ std::vector<Step> RandomSteps(uint32_t lowest, std::mt19937& random) {
 }
 
 Mesh RandomMesh(std::mt19937& random) {
-  Mesh mesh{.sites = {"site"}, .hosts = {Host{}}};
-  mesh.services.resize(kServices, {.hosts = {0}});
+  Mesh mesh{.sites = {"site"}, .hosts = {Host{}, Host{}}};
+  for (uint32_t n = 0; n < kServices; ++n) mesh.services.push_back({.hosts = {n % 2}});
   for (uint32_t n = 0; n < kEndpoints; ++n) {
     mesh.services[n % kServices].endpoints.push_back({.steps = RandomSteps(n + 1, random)});
   }

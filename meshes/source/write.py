@@ -15,7 +15,7 @@ from traps import (
     placement, pulse_arrivals, pulse_bounds, pulse_changes, pulse_clocks, pulse_commits, pulse_controls,
     pulse_flows, pulse_gains, pulse_gateways, pulse_hidden_ticks, pulse_intervals, pulse_lockstep,
     pulse_mends, pulse_overlaps, pulse_pauses, pulse_queues, pulse_remainders, pulse_rhythms, pulse_steps,
-    pulse_strays, pulse_traces, pulse_waits, routes, twins, waits,
+    pulse_strays, pulse_traces, pulse_waits, routes, swaps, twins, waits,
 )
 
 Trap = Callable[[Scene], None]
@@ -76,6 +76,7 @@ def all_meshes() -> Iterable[Mesh]:
     yield trap_mesh(ROUTE_TRAPS, "route-traps")
     yield trap_mesh(WAIT_TRAPS, "wait-traps")
     yield trap_mesh(traps_in(lockstep), "lockstep-traps")
+    yield trap_mesh(traps_in(swaps), "swap-traps")
     yield trap_mesh(traps_in(pulse_arrivals), "pulse-traps")
     yield trap_mesh(traps_in(pulse_clocks), "pulse-traps-clocks")
     yield trap_mesh(traps_in(pulse_controls), "pulse-traps-controls")

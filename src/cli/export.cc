@@ -13,7 +13,7 @@ void AddExportCommand(CLI::App& app) {
   auto options = std::make_shared<Options>();
   CLI::App* command =
       app.add_subcommand("export", "Print the map for Graphviz, Gephi, Backstage and other tools");
-  command->add_option("--kind", options->kinds, "Any of calls, seen, depends, reaches and precedes")
+  command->add_option("--kind", options->kinds, "Any of calls, drives, seen, depends, reaches and precedes")
       ->delimiter(',')
       ->capture_default_str();
   options->AddOptions(*command, query::kExportFormats);

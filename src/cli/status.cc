@@ -19,10 +19,12 @@ std::string ToTheSecond(google::protobuf::Timestamp time) {
 std::vector<std::string> Summarize(const Status& status) {
   const Status::MapSummary& map = status.map();
   std::vector<std::string> lines = {
-      fmt::format("Version {}{}: {} services; {} calls, {} depends, {} reaches and {} precedes edges, {} of "
-                  "them stale.",
-                  map.version(), map.has_published() ? " of " + ToTheSecond(map.published()) : "",
-                  map.services(), map.calls(), map.depends(), map.reaches(), map.precedes(), map.stale()),
+      fmt::format(
+          "Version {}{}: {} services; {} calls, {}{} depends, {} reaches and {} precedes edges, {} of "
+          "them stale.",
+          map.version(), map.has_published() ? " of " + ToTheSecond(map.published()) : "", map.services(),
+          map.calls(), map.has_drives() ? fmt::format("{} drives, ", map.drives()) : "", map.depends(),
+          map.reaches(), map.precedes(), map.stale()),
       fmt::format("Calls: {} proved ({} waited for, {} stale), and {} more seen.{}", map.calls(), map.waits(),
                   map.stale_calls(), map.seen(),
                   map.has_proved_share()

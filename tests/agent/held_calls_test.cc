@@ -194,6 +194,64 @@ TEST_F(HeldCalls, ASwapHoldsTheRequestOrElseItsAnswer) {
   EXPECT_GT(std::min(sides[0], sides[1]), 8);
 }
 
+TEST_F(HeldCalls, EachPartOfAnAnswerThatMissesTheHoldIsToldUntilTheClientGoesOn) {
+  SetKeen(*calls_.mutable_swap());
+  Load();
+  const auto late_parts = [&] {
+    std::vector<uint32_t> shortfalls;
+    for (const Event& event : path_.Events()) {
+      if (event.kind == kEventLateAnswer) shortfalls.push_back(event.detail);
+    }
+    return shortfalls;
+  };
+  const auto after_held_answer = [&](const std::function<void(Link&)>& go_on) {
+    while (true) {
+      Link link = Dial(kServer, TestNetwork::kClientV4, kStorePort, store_);
+      Pass(link.client, link.server);
+      Pass(link.server, link.client);
+      const auto is_held_answer = [](const Event& event) {
+        return event.kind == kEventReply && event.swap != 0;
+      };
+      if (std::ranges::none_of(path_.Events(), is_held_answer)) continue;
+      SleepFor(kHoldLimitUs);
+      go_on(link);
+      SleepFor(kHoldLimitUs);
+      return late_parts();
+    }
+  };
+  const auto whole_hold = testing::ElementsAre(testing::Ge(uint32_t{kLongestHoldUs}));
+  EXPECT_THAT(after_held_answer([](Link& link) { Pass(link.server, link.client); }), whole_hold);
+  EXPECT_THAT(after_held_answer([](Link& link) { link.server = {}; }), whole_hold);
+  EXPECT_THAT(after_held_answer([](Link& link) {
+                Pass(link.client, link.server);
+                Pass(link.server, link.client);
+              }),
+              testing::IsEmpty());
+}
+
+TEST_F(HeldCalls, AConnectionsEarlierTurnsAreOnlyReported) {
+  SetKeen(*calls_.mutable_swap());
+  calls_.mutable_swap()->set_first_turn(2);
+  Load();
+  std::array<int, 4> reported{};
+  std::array<int, 4> marked{};
+  for (int i = 0; i < 400; ++i) {
+    const Link link = Dial(kServer, TestNetwork::kClientV4, kStorePort, store_);
+    for (int turn = 0; turn < 5; ++turn) {
+      Pass(link.client, link.server);
+      Pass(link.server, link.client);
+    }
+    for (const Event& event : path_.Events()) {
+      if (event.kind != kEventRequest || event.swap == 0) continue;
+      ++reported.at(event.swap_turn);
+      marked.at(event.swap_turn) += event.marked;
+    }
+  }
+  EXPECT_THAT(reported, testing::ElementsAre(400, 400, 400, testing::Gt(700)));
+  EXPECT_EQ(marked[0] + marked[1], 0);
+  EXPECT_GT(marked[2] + marked[3], 0);
+}
+
 TEST_F(HeldCalls, ALateAnswerIsOwedNothing) {
   SetKeen(*calls_.mutable_swap());
   for (bool owed = false; !owed;) {

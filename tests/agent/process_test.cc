@@ -316,20 +316,28 @@ TEST(AgentProcessTest, AnExemptHostReportsTheSourcesThatLeaveItThoughNoInterface
   RunProgram({"ip", "netns", "delete", "box"});
 }
 
-TEST(AgentProcessTest, WithTheObsoleteInjectOnlyItSaysSoRecordsConnectionsAndHoldsNothing) {
+TEST(AgentProcessTest, WithInjectOnlyItRecordsNothingButItsSwaps) {
   pb::AgentConfig config;
   config.set_inject_only(true);
   Rig rig(TestNetwork::Wire::kEthernet, config);
-  rig.collector().SetPlan(Rig::Plan(3000, 3000));
+  pb::HostPlan plan = Rig::Plan(3000, 0);
+  pb::InstancePlan& instance = *plan.mutable_instances(0);
+  instance.set_allocated_swap(instance.release_on_requests());
+  instance.mutable_swap()->set_share(kTrialChanceScale);
+  rig.collector().SetPlan(plan);
   rig.StartAgent();
   const uint64_t requests = RunLoad(kClient, 3 * kSecond);
   rig.AwaitSeal();
-  EXPECT_THAT(rig.AgentLog(), HasSubstr("agent.inject_only is obsolete"));
-  EXPECT_EQ(rig.collector().health().trials(), 0U);
-  EXPECT_FALSE(rig.collector().health().marking());
+  EXPECT_TRUE(rig.collector().health().inject_only());
   const Batch all = Reported(rig);
-  EXPECT_EQ(all.header.source, Source::kAgent);
-  EXPECT_EQ(all.flows.size(), requests);
+  EXPECT_EQ(all.header.source, Source::kInjector);
+  EXPECT_EQ(all.flows.size() + all.channels.size() + all.census.size(), 0U);
+  EXPECT_EQ(all.replies.size(), requests);
+  const auto opens = [](const ReplyRecord& record) { return record.swap && record.reply_after_us > 0; };
+  EXPECT_TRUE(std::ranges::all_of(all.replies, opens));
+  const auto held = [](const ReplyRecord& record) { return record.coin.odds == kOddsOfSwap; };
+  EXPECT_GT(std::ranges::count_if(all.replies, held), 0);
+  EXPECT_LE(50U * std::ranges::count_if(all.replies, held), requests);
 }
 
 TEST(AgentProcessTest, StopsMarkingWithinTwoSecondsOfSilenceAndLosesNoRecord) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/budget/swap.h"
+
 namespace ripplemesh::sim {
 namespace {
 
@@ -32,13 +34,15 @@ TrialRule ReplyRuleFor(HostId client, const pb::InstancePlan& plan) {
 
 }  // namespace
 
-TrialRule ToRule(const pb::TrialRule& rule, uint32_t budget_ppm) {
+TrialRule ToRule(const pb::TrialRule& rule, uint32_t budget_ppm, bool swaps) {
   return RuleWithinLimits({.share = rule.share(),
                            .odds = rule.odds(),
                            .budget_ppm = rule.budget_ppm(),
                            .longest_hold_us = rule.longest_hold_us(),
                            .yields = rule.yields() ? 1U : 0U,
-                           .until_us = rule.until_us()},
+                           .until_us = rule.until_us(),
+                           .swaps = swaps ? 1U : 0U,
+                           .first_turn = rule.first_turn()},
                           budget_ppm);
 }
 
@@ -100,14 +104,16 @@ void Injectors::ApplyTo(const ChannelLayout& channel, const pb::HostPlan& plan) 
   if (links_.host(channel.host).agentless) return;
   const pb::InstancePlan& own = PlanOf(plan, channel.service);
   const TrialRule on_requests = ToRule(own.on_requests(), own.budget_ppm());
+  const TrialRule swap = ToRule(own.swap(), own.budget_ppm(), /*swaps=*/true);
   for (const LinkId link : channel.links) {
+    const bool swaps = own.has_swap() && links_[link].server_sees_messages;
     const HostId client = links_[link].client.host;
     const bool may_be_own =
         own.own_clients().all() || std::ranges::count(own.own_clients().hosts(), client) > 0;
     gates_[link][kRequestIn].own = may_be_own;
     instances_[gates_[link][kRequestIn].payer].longest_request_us =
         LongestRequestUs(own.longest_request_ms());
-    SetRule(link, kRequestIn, may_be_own ? TrialRule{} : on_requests);
+    SetRule(link, kRequestIn, may_be_own ? TrialRule{} : swaps ? swap : on_requests);
     SetRule(link, kReplyOut, may_be_own ? TrialRule{} : ReplyRuleFor(client, own));
   }
 }
@@ -206,7 +212,17 @@ Injectors::Verdict Injectors::Try(const Passage& passage) {
   const ripplemap::Coin coin{.odds = result.odds, .hold_us = result.hold_us};
   if (result.outcome != kTrialMarked) return {.coin = coin};
   if (pool != nullptr) ConnectionNoteHold(pool, InjectorTime(passage.now), instance.longest_request_us);
-  return Hold(passage, coin, moment.rule.budget_ppm);
+  if (moment.rule.swaps == 0 || !SwapFallsOnAnswer(moment.random))
+    return Hold(passage, coin, moment.rule.budget_ppm);
+  PutOffHold(InjectorOf(instance), result.hold_us, InjectorTime(passage.now));
+  return {.coin = {.hold_us = result.hold_us, .marked = true}, .on_answer = true};
+}
+
+std::optional<Nanos> Injectors::HoldOwed(const Passage& answer, uint16_t hold_us, Nanos owed_for) {
+  if (!TakeOwedLane(InjectorOf(PayerOf(answer)), hold_us, owed_for / kNanosPerMicro,
+                    InjectorTime(answer.now)))
+    return std::nullopt;
+  return Hold(answer, {.hold_us = hold_us}, 0).delay;
 }
 
 Nanos Injectors::KeepReplyOrder(LinkId link, Nanos arrived) {

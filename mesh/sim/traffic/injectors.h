@@ -21,7 +21,7 @@ namespace ripplemesh::sim {
 // One that holds nothing, if the plan lacks the service.
 const ripplemap::pb::InstancePlan& PlanOf(const ripplemap::pb::HostPlan& plan, ripplemap::ServiceId service);
 
-TrialRule ToRule(const ripplemap::pb::TrialRule& rule, uint32_t budget_ppm);
+TrialRule ToRule(const ripplemap::pb::TrialRule& rule, uint32_t budget_ppm, bool swaps = false);
 
 // The hosts' injectors. They decide with the code that the agent runs in the kernel.
 //
@@ -46,6 +46,7 @@ class Injectors {
     ripplemap::Coin coin;  // not flipped if there is no trial
     Nanos delay = 0;
     bool waits_behind = false;
+    bool on_answer = false;  // of a swap's mark, whose hold is then owed
   };
 
   // Keeps `program` and `links`, and sets the links' shares.
@@ -65,6 +66,9 @@ class Injectors {
   // turn.
   bool IsHeldByCaller(LinkId link) const { return !callers_.empty() && callers_.contains(link); }
   Verdict DecideAtCaller(Passage passage);
+  const TrialRule& RuleOnRequests(LinkId link) const { return gates_[link][kRequestIn].rule; }
+  // How long the answer waits, if it can be held.
+  std::optional<Nanos> HoldOwed(const Passage& answer, uint16_t hold_us, Nanos owed_for);
   // When a considered reply on a multiplexed connection arrives, given that it can't overtake another.
   Nanos KeepReplyOrder(LinkId link, Nanos arrived);
 

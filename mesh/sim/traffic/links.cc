@@ -89,7 +89,9 @@ class Links::Builder {
                            .handshake_turns = static_cast<uint8_t>(service.handshake_turns),
                            .size_class = SizeClassOfCalls(client.service, server.service),
                            .client_sees_messages = mesh_.hosts[client.host].sensor != Sensor::kConnections,
-                           .server_sees_messages = mesh_.hosts[server.host].sensor != Sensor::kConnections,
+                           .server_sees_messages = mesh_.hosts[server.host].sensor != Sensor::kConnections ||
+                                                   mesh_.hosts[server.host].exported,
+                           .server_is_exported = mesh_.hosts[server.host].exported,
                            .limited_workers = server.workers != 0 && !server.elsewhere,
                            .to_stand_in = server.elsewhere});
   }

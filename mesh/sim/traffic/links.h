@@ -46,11 +46,13 @@ struct alignas(64) Link {
   uint8_t size_class = 0;             // of its requests, as in Load
   bool client_sees_messages = false;  // or else only connections
   bool server_sees_messages = false;
+  bool server_is_exported = false;  // its injector sees messages, and its records have only connections
   bool limited_workers = false;
   bool to_stand_in = false;  // see portion.h
 
   // A pool's growth shows only to a host that sees nothing else. Other pools are open from the start.
-  bool follows_pool() const { return !client_sees_messages || !server_sees_messages; }
+  bool follows_pool() const { return !client_sees_messages || !server_records_messages(); }
+  bool server_records_messages() const { return server_sees_messages && !server_is_exported; }
 };
 
 // The links among which a route's calls choose, and the instances that they lead to, in the same order.

@@ -36,6 +36,11 @@ struct ReplyTrialEntry {
   ripplemap::HostId client = 0;
 };
 
+struct SwapEntry {
+  ripplemap::Swap swap;
+  ripplemap::HostId server = 0;
+};
+
 struct MessageChunk {
   static constexpr size_t kEntries = 512;
   std::array<MessageEntry, kEntries> entries;
@@ -79,6 +84,7 @@ inline constexpr uint32_t kLogShards = 64;
 struct SpanLog {
   std::array<MessageList, kLogShards> messages;
   std::array<std::vector<TrialEntry>, kLogShards> trials;
+  std::array<std::vector<SwapEntry>, kLogShards> swaps;
   std::array<std::vector<ReplyTrialEntry>, kLogShards> reply_trials;
   std::array<std::vector<Deed>, kLogShards> deeds;
 };

@@ -78,6 +78,12 @@ class alignas(64) Region {
     Task* first_waiting = nullptr;
     Task* last_waiting = nullptr;
   };
+  // A swap's hold that awaits the answer.
+  struct Debt {
+    Nanos since = 0;
+    size_t place = 0;  // of its entry in the log
+    uint16_t hold_us = 0;
+  };
   struct Source {
     Arrivals arrivals;
     uint32_t client = 0;
@@ -125,6 +131,8 @@ class alignas(64) Region {
   }
   static Injectors::Passage PassageOf(const Task* call, Stop stop, Nanos now);
   Nanos Inject(Task* call, Stop stop, Nanos now);
+  Nanos Swap(Task* call, Nanos now);
+  Nanos HoldOwedAnswer(Task* call, Nanos now);
   void Note(const Task* call, const Link::End& end, bool reply, Nanos now);
   void NoteConnection(const Task* call, const Link::End& end, bool closes, Nanos now);
   void NoteDeed(const Task::Cause& cause, Deed deed, Nanos at, Nanos end);
@@ -188,6 +196,7 @@ class alignas(64) Region {
   // The ports of each pool's idle connections. The last to come back is the next to be lent.
   absl::flat_hash_map<LinkId, std::vector<uint16_t>> idle_ports_;
   std::vector<LinkId> newly_pooled_;
+  absl::flat_hash_map<const Task*, Debt> debts_;
   Injectors& injectors_;
   Tally tally_;
   MessageLog log_;

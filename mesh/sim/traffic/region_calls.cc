@@ -93,6 +93,7 @@ void Region::Borrow(Task* call) {
 
 void Region::Reuse(Task* call, Nanos now) {
   call->turns_left = 0;
+  call->reused = true;
   Request(call, now);
 }
 
@@ -102,6 +103,7 @@ void Region::Connect(Task* call, Nanos now) {
   ++counters_.connections;
   ++call_counters_[call->origin].connections;
   call->turns_left = link.handshake_turns;
+  call->reused = false;
   call->first_exchange = call->new_port = true;
   call->client_start = now;
   if (call->caller_followed) call->sent = now;
@@ -112,6 +114,10 @@ void Region::Connect(Task* call, Nanos now) {
     NoteConnection(call, link.client, false, now);
   }
   const Nanos syn_arrived = now + Hop(call);
+  if (link.server_is_exported) {
+    call->server_start = syn_arrived;
+    NoteConnection(call, link.server, false, syn_arrived);
+  }
   Arrive(call, link.server_sees_messages ? Handshake(call, syn_arrived) : syn_arrived);
 }
 
@@ -143,10 +149,11 @@ void Region::Arrive(Task* call, Nanos now) {
 // A request reaches the server's injector; or a SYN does, if that sees only connections.
 void Region::Admit(Task* call, Nanos now) {
   const Link& link = links_[call->link];
-  call->server_start = now;
-  if (link.server_sees_messages) {
+  // An exporter files a connection's end with its start.
+  if (!link.server_is_exported || (call->uncounted && !call->first_exchange)) call->server_start = now;
+  if (link.server_records_messages()) {
     Note(call, link.server, false, now);
-  } else {
+  } else if (!link.server_is_exported) {
     NoteConnection(call, link.server, false, now);
   }
   call->followed = followers_.Follows(call->process, now - span_start_);
@@ -182,13 +189,13 @@ void Region::Ask(Task* call, Nanos now) {
 }
 
 void Region::Reply(Task* call, Nanos now) {
-  if (now < horizon_ && !IsConsidered(call, kReplyOut)) return Leave(call, now);
+  if (now < horizon_ && !IsConsidered(call, kReplyOut) && !call->owed) return Leave(call, now);
   Send(call, Task::Event::kLeave, now, links_[call->link].server.region);
 }
 
 void Region::Leave(Task* call, Nanos now) {
   const Link& link = links_[call->link];
-  if (link.server_sees_messages) Note(call, link.server, true, now);
+  if (link.server_records_messages()) Note(call, link.server, true, now);
   if (call->followed) NoteDeed(call->serves, {.kind = Deed::Kind::kAnswer}, now, now);
   const bool held_by_caller = injectors_.IsHeldByCaller(call->link);
   const bool considered = IsConsidered(call, kReplyOut) && !held_by_caller &&
@@ -197,7 +204,9 @@ void Region::Leave(Task* call, Nanos now) {
   if (call->pooled && !call->multiplexed())
     tally_.AddBusy(call->link, (now - call->server_start + 2 * link.one_way) / kNanosPerMicro);
   Nanos arrived = now + Hop(call);
-  if (considered) {
+  if (call->owed) {
+    arrived += HoldOwedAnswer(call, now);
+  } else if (considered) {
     arrived += Inject(call, kReplyOut, now);
     if (call->multiplexed()) arrived = injectors_.KeepReplyOrder(call->link, arrived);
   }
@@ -223,7 +232,7 @@ void Region::Receive(Task* call, Nanos now) {
   if (Borrows(call)) return Send(call, Task::Event::kReturn, read, call->home);
   if (link.follows_pool()) {
     if (!link.client_sees_messages) NoteConnection(call, link.client, true, read);
-    if (!link.server_sees_messages) NoteConnection(call, link.server, true, read + Hop(call));
+    if (!link.server_records_messages()) NoteConnection(call, link.server, true, read + Hop(call));
   }
   // Only the caller's region may touch a parent that has waited since an earlier turn.
   if (call->born_in == turn_ || call->home == id_) return Return(call, read);
@@ -261,10 +270,11 @@ Injectors::Passage Region::PassageOf(const Task* call, Stop stop, Nanos now) {
 
 // Logs the trial, if there is one, and returns how long the message waits.
 Nanos Region::Inject(Task* call, Stop stop, Nanos now) {
+  if (stop == kRequestIn && injectors_.RuleOnRequests(call->link).swaps != 0) return Swap(call, now);
   const Link& link = links_[call->link];
   const bool at_caller = stop == kReplyOut && injectors_.IsHeldByCaller(call->link);
   const Injectors::Passage passage = PassageOf(call, stop, now);
-  const auto [coin, delay, waits_behind] =
+  const auto [coin, delay, waits_behind, on_answer] =
       at_caller ? injectors_.DecideAtCaller(passage) : injectors_.Decide(passage);
   if (coin.marked || waits_behind) CountHold(call, delay);
   counters_.waited_behind += waits_behind ? 1 : 0;
@@ -287,6 +297,51 @@ Nanos Region::Inject(Task* call, Stop stop, Nanos now) {
         {.trial = {.at = OffsetIn(now, now), .name = name, .coin = coin}, .channel = end.channel});
   }
   return delay;
+}
+
+// Logs the request, and returns how long it waits. A swap needs the next reply to be the answer.
+Nanos Region::Swap(Task* call, Nanos now) {
+  if (call->multiplexed() || call->held_by_server) return 0;
+  const Link& link = links_[call->link];
+  const int earlier = call->reused ? ripplemap::Swap::kLastTurn : link.handshake_turns - call->turns_left;
+  const uint8_t turn = std::min<int>(earlier, ripplemap::Swap::kLastTurn);
+  const Injectors::Verdict verdict = turn < injectors_.RuleOnRequests(call->link).first_turn
+                                         ? Injectors::Verdict()
+                                         : injectors_.Decide(PassageOf(call, kRequestIn, now));
+  const Nanos handshake = call->first_exchange ? now - call->server_start : 0;
+  ripplemap::Swap swap = {.service = process(call->process).service,
+                          .client = link.client.host,
+                          .holder = link.server.host,
+                          .at = OffsetIn(now, now),
+                          .handshake_us = static_cast<uint32_t>(handshake / kNanosPerMicro),
+                          .connection = call->port,
+                          .turn = turn};
+  std::vector<SwapEntry>& log = log_.At(now).swaps[link.server.host % kLogShards];
+  if (verdict.coin.marked) {
+    ++counters_.trials[kRequestIn];
+    ++counters_.marks[kRequestIn];
+    CountHold(call, verdict.delay);
+    swap.coin = verdict.coin;
+    swap.coin.odds = ripplemap::kOddsOfSwap;
+    swap.coin.marked = !verdict.on_answer;
+    call->owed = verdict.on_answer;
+    if (call->owed) debts_[call] = {.since = now, .place = log.size(), .hold_us = swap.coin.hold_us};
+  }
+  log.push_back({swap, link.server.host});
+  return verdict.delay;
+}
+
+Nanos Region::HoldOwedAnswer(Task* call, Nanos now) {
+  call->owed = false;
+  const Debt debt = debts_.extract(call).mapped();
+  const std::optional<Nanos> delay =
+      injectors_.HoldOwed(PassageOf(call, kReplyOut, now), debt.hold_us, now - debt.since);
+  if (!delay && now < SealTime(debt.since)) {
+    SwapEntry& entry = log_.At(debt.since).swaps[links_[call->link].server.host % kLogShards][debt.place];
+    entry.swap.unheld_after_us = 1 + (now - debt.since) / kNanosPerMicro;
+  }
+  call->delay_us += static_cast<uint32_t>(delay.value_or(0) / kNanosPerMicro);
+  return delay.value_or(0);
 }
 
 // What runs ahead into the next span is kept, since that span's limit is not yet known.

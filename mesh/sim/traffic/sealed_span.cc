@@ -8,6 +8,7 @@
 #include <tuple>
 #include <utility>
 
+#include "mesh/model/semantics.h"
 #include "mesh/sim/traffic/blur.h"
 #include "proto/analysis.pb.h"
 
@@ -52,6 +53,7 @@ SealedSpan::SealedSpan(const Mesh& mesh, const Program& program, const Links& li
 
 // The largest go first, so that no thread is left with a busy host at the end.
 void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume) {
+  swaps_.resize(mesh_->hosts.size());
   messages_.resize(2 * links_->channels().size());
   trials_.resize(links_->channels().size());
   reply_trials_.resize(mesh_->hosts.size());
@@ -92,6 +94,7 @@ std::vector<HostId> SealedSpan::ReadShard(uint32_t shard) {
     log.messages[shard].ForEach(
         [&](const MessageEntry& entry) { messages_[entry.list].push_back(entry.message); });
     log.messages[shard].Clear(*spares_);
+    for (const SwapEntry& entry : log.swaps[shard]) swaps_[entry.server].push_back(entry.swap);
     for (const TrialEntry& entry : log.trials[shard]) trials_[entry.channel].push_back(entry.trial);
     for (const ReplyTrialEntry& entry : log.reply_trials[shard])
       reply_trials_[entry.client].push_back(entry.trial);
@@ -101,6 +104,18 @@ std::vector<HostId> SealedSpan::ReadShard(uint32_t shard) {
   return LargestFirst(std::move(sizes));
 }
 
+// An injector's clock is right. An exporter's is the host's record clock, from whose reading at the start of
+// the span the records' times are counted.
+std::vector<ripplemap::Swap> SealedSpan::TakeSwaps(HostId host) {
+  const ripplemap::Micros start = ripplemap::SpanStart(parts_.span);
+  const ripplemap::Micros ahead =
+      RecordTime(mesh_->hosts[host], kSimulationEpoch, start - kSimulationEpoch) - start;
+  if (mesh_->hosts[host].exported) {
+    for (ripplemap::Swap& swap : swaps_[host]) swap.at -= static_cast<ripplemap::Offset>(ahead);
+  }
+  return std::move(swaps_[host]);
+}
+
 HostSpan SealedSpan::TakeHost(HostId host) {
   const HostLayout& layout = links_->host(host);
   HostSpan span{.host = host,
@@ -108,6 +123,7 @@ HostSpan SealedSpan::TakeHost(HostId host) {
                 .sensor = mesh_->hosts[host].sensor,
                 .owners = layout.owners,
                 .reply_trials = std::move(reply_trials_[host]),
+                .swaps = TakeSwaps(host),
                 .other = *parts_.census[host],
                 .sees_unix = mesh_->hosts[host].sensor == ripplemap::Sensor::kOwners};
   std::ranges::sort(span.reply_trials, {}, [](const ripplemap::ReplyTrial& trial) {

@@ -38,6 +38,7 @@ class SealedSpan {
  private:
   // Moves a shard's entries into the lists below, and returns its hosts, the busiest first.
   std::vector<ripplemap::HostId> ReadShard(uint32_t shard);
+  std::vector<ripplemap::Swap> TakeSwaps(ripplemap::HostId host);
   ripplemap::HostSpan TakeHost(ripplemap::HostId host);
   void AddTraces(ripplemap::HostSpan& span);
   ripplemap::Channel TakeChannel(ChannelId id);
@@ -48,6 +49,7 @@ class SealedSpan {
   const Links* links_;
   SpareChunks* spares_;
   Parts parts_;
+  std::vector<std::vector<ripplemap::Swap>> swaps_;               // by server
   std::vector<std::vector<ripplemap::Message>> messages_;         // by list
   std::vector<std::vector<ripplemap::Trial>> trials_;             // by channel
   std::vector<std::vector<ripplemap::ReplyTrial>> reply_trials_;  // by client host

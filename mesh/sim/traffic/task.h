@@ -55,10 +55,12 @@ struct alignas(64) Task {
   uint16_t port = 0;
   uint8_t turns_left = 0;  // of the handshake, this one included
   bool pooled = false;
+  bool reused = false;          // its connection was open already
   bool first_exchange = false;  // on a new connection
   bool new_port = false;   // so the records show one. A pool that isn't followed draws a port for each call
   bool uncounted = false;  // a call earns budget once at most, however many turns it takes
   bool held_by_server = false;
+  bool owed = false;     // a swap has put its hold off until the answer
   bool counted = false;  // as a request, by its present exchange
   // Whether an agent follows the process that runs its steps, and the one that made it.
   bool followed = false;

@@ -135,9 +135,9 @@ std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& 
             });
   }
   for (const ReplyRecord& reply : batch.replies) {
-    out.Add("reply_trial", reply.ends, Direction::kInbound, false, [&](Json& line) {
+    out.Add(reply.swap ? "swap" : "reply_trial", reply.ends, Direction::kInbound, false, [&](Json& line) {
       AddStart(reply.ends, reply.start, reply.coin, line);
-      line["reply_after_us"] = reply.reply_after_us;
+      line[reply.swap ? "request_after_us" : "reply_after_us"] = reply.reply_after_us;
     });
   }
   for (const CensusRecord& entry : batch.census) {

@@ -1,1 +1,1 @@
-ripple_library(engine_analyzer DEPS engine_core engine_depends engine_health engine_recording)
+ripple_library(engine_analyzer DEPS engine_core engine_depends engine_drives engine_health engine_recording)

@@ -12,6 +12,7 @@
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/core/service_tests.h"
 #include "engine/core/split_work.h"
+#include "engine/drives/drive_tests.h"
 #include "engine/health/health_meter.h"
 #include "engine/recording/follow_planner.h"
 #include "engine/recording/recording_planner.h"
@@ -34,6 +35,7 @@ struct HostAnalyzer::State {
   CallTeller calls;
   ShownAnswers answers;
   ChainTests chains;
+  DriveTests drives;
   RecordingPlanner recording;
   FollowPlanner follows;
   // Of the owners that a service has to itself, and of those that it is the first to share.
@@ -62,6 +64,7 @@ struct HostAnalyzer::State {
     answers.Mark(span);
     if (tick.us() <= kHoldError)
       chains.Analyze(catalog, briefing, span, report, own_calls.SparingNeighbours(span.host));
+    drives.Analyze(catalog, briefing, span, tick.us(), report);
     const StreamMaker maker(span, tick.us());
     for (const ServiceId service : here) services.try_emplace(service, service);
     size_t messages = 0;
@@ -103,6 +106,7 @@ struct HostAnalyzer::State {
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
     chains.AddWishes(briefing, wishes);
+    drives.AddWishes(wishes);
     for (const auto& [service, tests] : services) {
       tests.alone.AddWishes(wishes);
       tests.shared.AddWishes(wishes);

@@ -64,6 +64,7 @@ struct TrialRule {
   uint32_t yields;      // a host with late timers drops its trials first
   uint32_t until_us;    // from the start of each span; 0 for all of it
   uint32_t swaps;       // see swap.h. Its `share` is recorded even where nothing can be marked
+  uint32_t first_turn;  // as in plan.proto
 };
 
 // A rule's limit, from the two that a plan gives.

@@ -22,6 +22,8 @@ class PairTester {
  public:
   // Tallies the input's trials. The test must be promising().
   Tally Bet(const Stream& input, const Stream& output, pb::Reading reading = pb::WHOLE);
+  // The guess that Bet() makes of one of them: above 0 for a mark.
+  double Score(const Stream& input, const Flip& flip, const Stream& output, pb::Reading reading) const;
   // `output` is null if the span had none. `work` is as in LagHistogram::Add().
   void Learn(const Stream& input, const Stream* output, size_t work);
   // The two halves of Learn(), for a caller that can't afford a law for every pair.
@@ -51,7 +53,6 @@ class PairTester {
   double InputsPerUs() const { return inputs_ / (watched_us_ + 1); }
   float StrengthOfBest() const;
   void Fit(bool on_replies);
-  double Score(const Stream& input, const Flip& flip, const Stream& output, pb::Reading reading) const;
 
   LagHistogram histogram_;
   std::unique_ptr<const LagLaw> law_;

@@ -133,8 +133,8 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
                      "Check their agents with `ripplemap status`."};
   if (!has_messages) {
     return Diagnosis{
-        "flow records show neither which program made a call nor when an answer left, so its calls are only "
-        "seen, and what it depends on is unknown",
+        "flow records show neither which program made a call nor when an answer left, so its calls are "
+        "at most proved as `drives`, and what it depends on is unknown",
         "Run the agent on its hosts with its default sensor."};
   }
   if (!timed) {
@@ -142,8 +142,9 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
                      "Run the agent on them with its default sensor."};
   }
   if (!names_callers) {
-    return Diagnosis{"its hosts' records don't say which program made a call, so its calls are only seen",
-                     "Run the agent on them with its default sensor."};
+    return Diagnosis{
+        "its hosts' records don't say which program made a call, so its calls are at most proved as `drives`",
+        "Run the agent on them with its default sensor."};
   }
   // With less, minutes may well pass without a trial.
   constexpr double kSureHoldsAMinute = 10;

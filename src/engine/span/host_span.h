@@ -31,6 +31,8 @@ struct ReplyTrial {
 // A request to one of the host's services that passed an injector with a rule for swaps. Most are only
 // samples. For the others, a fair coin has put one hold on the request or on its answer.
 struct Swap {
+  static constexpr uint8_t kLastTurn = 3;  // which also stands for an unknown number
+
   ServiceId service = kNoService;
   HostId client = kNoHost;
   HostId holder = kNoHost;  // whose clock gives its times
@@ -38,8 +40,9 @@ struct Swap {
   // How long before that its connection began, if it is the connection's first request, or else 0.
   uint32_t handshake_us = 0;
   uint16_t connection = 0;  // the client's port
+  uint8_t turn = 0;         // how many requests its connection has had before, up to kLastTurn
   Coin coin;                // a mark holds the request; not flipped for a sample
-  // If the hold fell to the answer: how long after `at` some of the answer passed without it, or else 0.
+  // Unless 0: this long after `at`, the answer began to miss its hold. Some got only `coin.held_us` of it.
   uint32_t unheld_after_us = 0;
 };
 

@@ -15,6 +15,8 @@ inline constexpr std::string_view kUnconfirmed = "unconfirmed";
 inline constexpr std::string_view kUnawaited = "unawaited";
 inline constexpr std::string_view kWithdrawn = "withdrawn";
 inline constexpr std::string_view kRetired = "retired";
+// That of Edge::grounds.
+inline constexpr std::string_view kDedicated = "dedicated";
 
 inline constexpr double kLowestFalseRate = 1e-12;
 inline constexpr double kHighestFalseRate = 0.1;

@@ -33,8 +33,8 @@ void CheckEdges(const pb::Map& map, std::string_view source) {
       throw Error("{}: edges[{}]: needs both \"from\" and \"to\"", source, i);
     }
     if (edge.kind() != "calls" && edge.kind() != "reaches" && edge.kind() != "precedes" &&
-        edge.kind() != "depends") {
-      throw Error("{}: edges[{}].kind: \"{}\" is not calls, reaches, precedes or depends", source, i,
+        edge.kind() != "depends" && edge.kind() != "drives") {
+      throw Error("{}: edges[{}].kind: \"{}\" is not calls, drives, reaches, precedes or depends", source, i,
                   edge.kind());
     }
   }

@@ -81,7 +81,7 @@ struct ReplyRecord {
   Coin coin;
   uint32_t name = 0;  // of the reply's Message. Unused with Sensor::kConnections
   // The record is a Swap instead, which the server's analyzer reads. `reply_after_us` is then its
-  // `handshake_us`, and `name` its `unheld_after_us`.
+  // `handshake_us`, and `name` is as in swap_name.h.
   bool swap = false;
 };
 

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "formats/records/resolve.h"
+#include "formats/records/swap_name.h"
 
 namespace ripplemap {
 
@@ -31,14 +32,18 @@ void ResolveSwaps(const Catalog& catalog, HostId holder, SpanId span, std::span<
   for (const ReplyRecord& record : records) {
     // This wraps, so no stored value is undefined.
     const auto at = static_cast<int64_t>(uint64_t{record.reply_after_us} + record.start - SpanStart(span));
+    const SwapName name = SwapName::Unpack(record.name);
+    Coin coin = record.coin;
+    if (!coin.marked) coin.held_us = std::max<Micros>(coin.hold_us - name.shortfall, 0);
     swaps.push_back({.service = parties.service,
                      .client = parties.client,
                      .holder = holder,
                      .at = static_cast<Offset>(std::clamp<int64_t>(at, -kMinute, kMinute)),
                      .handshake_us = static_cast<uint32_t>(std::min<Micros>(record.reply_after_us, kMinute)),
                      .connection = record.ends.client_port,
-                     .coin = record.coin,
-                     .unheld_after_us = record.name});
+                     .turn = std::min(name.turn, Swap::kLastTurn),
+                     .coin = coin,
+                     .unheld_after_us = static_cast<uint32_t>(name.missed_after)});
   }
 }
 

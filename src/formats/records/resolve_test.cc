@@ -1,5 +1,6 @@
 // How each kind of record becomes channels and other traffic.
 #include "formats/records/codec.h"
+#include "formats/records/swap_name.h"
 #include "formats/records/test_records.h"
 #include "formats/records/unanswered.h"
 
@@ -181,8 +182,8 @@ TEST(Resolve, StoredSwapsGoToTheirServerWhicheverEndHeldThem) {
                        .replies = {{.ends = Ends("10.0.0.3", "10.0.0.1", 8001),
                                     .start = SpanStart(7) + 1000,
                                     .reply_after_us = 300,
-                                    .coin = kMark,
-                                    .name = 77,
+                                    .coin = {.odds = kOddsOfSwap, .hold_us = 2500},
+                                    .name = SwapName{2, 80, 500}.Pack(),
                                     .swap = true}}};
   const std::string bytes = EncodeBatch(batch);
   EXPECT_EQ(RepliesByClient(bytes).at(0).client, At("10.0.0.1"));
@@ -193,7 +194,8 @@ TEST(Resolve, StoredSwapsGoToTheirServerWhicheverEndHeldThem) {
     EXPECT_TRUE(trials[0].replies.empty());
     const Swap swap = trials[0].swaps.at(0);
     EXPECT_EQ(std::tuple(swap.service, swap.client, swap.holder), std::tuple(1, 2, holder));
-    EXPECT_EQ(std::tuple(swap.at, swap.handshake_us, swap.unheld_after_us), std::tuple(1300, 300, 77));
+    EXPECT_EQ(std::tuple(swap.at, swap.handshake_us, swap.unheld_after_us), std::tuple(1300, 300, 80));
+    EXPECT_EQ(std::tuple(swap.turn, swap.coin.held_us), std::tuple(2, 2000));
   }
 }
 

@@ -85,6 +85,7 @@ class Judge {
     std::ranges::copy_if(graph_.services(), std::back_inserter(callees),
                          [this](ServiceId id) -> bool { return to_[id]; });
     for (const ServiceId id : callees) AddProved(id, earlier);
+    for (const ServiceId id : callees) AddDriven(id, earlier);
     // A pair counts once, by the surest of its entries.
     std::vector<const Channel*> doubts;
     const auto weigh = [&](const Channel& channel, bool is_callee) {
@@ -144,6 +145,17 @@ class Judge {
       Add(had == Had::kPerhaps, [&] {
         return MakeBreach(graph_.name(arc.other), graph_.name(to), had == Had::kNo ? "proved" : kInDoubt);
       });
+    }
+  }
+
+  // The call may be a neighbour's, so this is a doubt, but one that names the service. Its host's calls show
+  // whether it is new.
+  void AddDriven(ServiceId to, const EarlierCalls* earlier) {
+    for (const query::Arc& arc : graph_.Incoming(to)) {
+      if (arc.kind != query::Kind::kDrives || !from_[arc.other] || earlier != nullptr ||
+          !counted_.emplace(arc.other, to).second)
+        continue;
+      Add(/*doubt=*/true, [&] { return MakeBreach(graph_.name(arc.other), graph_.name(to), "drives"); });
     }
   }
 

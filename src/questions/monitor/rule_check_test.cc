@@ -59,6 +59,12 @@ TEST_F(Rules, AreInDoubtWhileAHostThatCouldBreakThemIsSilent) {
   EXPECT_EQ(Verdict("from: 'web' to: 'orders'"), kBroken);
 }
 
+TEST_F(Rules, ADrivesPutsOneInDoubtButBreaksNone) {
+  EXPECT_EQ(Verdict("from: 'web' to: 'ledger'"), kKept);
+  AddEdge(map_, "web", "ledger", "drives");
+  EXPECT_EQ(Verdict("from: 'web' to: 'ledger'"), kInDoubt);
+}
+
 TEST_F(Rules, AreInDoubtWhereRecordsAreUnreadOrUnixSocketsUnwatched) {
   map_.clear_unix_hosts();
   EXPECT_EQ(Verdict("from: 'admin' to: 'auth'"), kInDoubt);

@@ -165,9 +165,11 @@ class Equations {
       const double lost = spread_.origins().shares[step.other];
       const bool onward = ruled_out ? spread_.Reached(step.other) : spread_.MayWait(step.other);
       if ((step.no_delay && !ruled_out) || (lost == 0 && !onward)) continue;
+      // No other term has the calls behind a `drives`, and their rate is unknown.
+      const bool passes_over = step.leap && step.standing != Standing::kDriven;
       terms_.push_back(
           {.other = step.other,
-           .leap = step.leap,
+           .leap = passes_over,
            .waits = step.waits(),
            .onward = onward,
            .onward_waits = onward && spread_.BasisOf(step.other) <= Basis::kInferred,
@@ -176,8 +178,8 @@ class Equations {
            .step = {step.rates.share, step.rates.gain, step.calls_per_s},
            .share = {step.rates.share_measured ? step.rates.share.low : 0, step.rates.most_share},
            .most_calls_per_s = step.calls_range.high});
-      sum.has_calls |= !step.leap;
-      if (lost > 0 && !step.leap) all_waits_per_s_ += step.calls_range.high;
+      sum.has_calls |= !passes_over;
+      if (lost > 0 && !passes_over) all_waits_per_s_ += step.calls_range.high;
       if (lost == 0 || step.depends == nullptr) continue;
       if (step.depends->gain() > 0 || step.depends->has_why_no_gain())
         sum.measured_gain += step.rates.gain * Interval::Exactly(lost);

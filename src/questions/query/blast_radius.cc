@@ -77,6 +77,8 @@ class Writer {
     }
     answer_.set_waits_count(standings[static_cast<size_t>(Standing::kWaits)]);
     answer_.set_calls_count(standings[static_cast<size_t>(Standing::kProved)]);
+    if (const uint32_t driven = standings[static_cast<size_t>(Standing::kDriven)])
+      answer_.set_drives_count(driven);
     answer_.set_seen_count(standings[static_cast<size_t>(Standing::kSeen)]);
   }
 
@@ -130,6 +132,7 @@ class Writer {
                      }});
     NoteUndirected(unknowns);
     ListSuspects(graph_, suspects_, limit_, answer_);
+    spread_.WarnOfDrives(unknowns);
     unknowns.add_notes(kFallbackCaveat);
     if (answer_.failed_count() > answer_.down_count())
       Warn("Shares assume that callers spread evenly over instances and don't retry.", unknowns);

@@ -75,7 +75,15 @@ std::map<std::string, std::vector<ServiceId>> Members(const Graph& graph, const 
   return members;
 }
 
-// `position` gives each service's group.
+// The calls, and those of the steps that are `drives` edges.
+std::vector<Call> WithDrives(std::span<const Call> calls, std::span<const Call> steps) {
+  std::vector<Call> all(calls.begin(), calls.end());
+  std::ranges::copy_if(steps, std::back_inserter(all),
+                       [](const Call& step) { return step.standing == Standing::kDriven; });
+  return all;
+}
+
+// `position` gives each service's group. A `drives` counts as seen, since it proves no call.
 void AddLinks(const Graph& graph, const std::vector<uint32_t>& position, pb::Overview& overview) {
   struct Counts {
     uint32_t all = 0;
@@ -85,10 +93,10 @@ void AddLinks(const Graph& graph, const std::vector<uint32_t>& position, pb::Ove
   using Ends = std::pair<uint32_t, uint32_t>;
   absl::flat_hash_map<Ends, Counts> counted;
   for (const ServiceId id : graph.services()) {
-    for (const Call& call : graph.Callees(id)) {
+    for (const Call& call : WithDrives(graph.Callees(id), graph.StepsFrom(id))) {
       Counts& counts = counted[{position[id], position[call.other]}];
       ++counts.all;
-      counts.proved += call.edge != nullptr;
+      counts.proved += call.standing <= Standing::kProved;
       counts.waits += call.measured();
     }
   }
@@ -202,8 +210,10 @@ pb::ServiceView ViewService(const Graph& graph, const std::string& name, size_t 
   if (id < graph.catalog().service_count()) {
     for (const uint16_t port : graph.catalog().PortsOf(id)) view.add_ports(port);
   }
-  view.set_caller_count(ListProved(graph.Callers(id), limit, *view.mutable_callers()));
-  view.set_callee_count(ListProved(graph.Callees(id), limit, *view.mutable_callees()));
+  view.set_caller_count(
+      ListProved(WithDrives(graph.Callers(id), graph.StepsInto(id)), limit, *view.mutable_callers()));
+  view.set_callee_count(
+      ListProved(WithDrives(graph.Callees(id), graph.StepsFrom(id)), limit, *view.mutable_callees()));
   view.set_seen_caller_count(ListSeen(graph, id, /*incoming=*/true, limit, *view.mutable_seen_callers()));
   view.set_seen_callee_count(ListSeen(graph, id, /*incoming=*/false, limit, *view.mutable_seen_callees()));
   view.set_dependent_count(ListDepends(graph.Incoming(id), limit, *view.mutable_dependents()));

@@ -40,6 +40,7 @@ pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
   const pb::ClusterStatus::MapSummary& summary = graph.summary();
   coverage.set_calls(summary.calls());
   coverage.set_waits(summary.waits());
+  if (summary.has_drives()) coverage.set_drives(summary.drives());
   coverage.set_seen(summary.seen());
   coverage.set_stale(summary.stale_calls());
   if (summary.has_proved_share()) coverage.set_explained_share(summary.proved_share());

@@ -147,6 +147,7 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
                   }});
   ListSuspects(graph, suspects, limit, answer);
   WarnOfLookups(CountUnfinished(named), *answer.mutable_unknowns());
+  spread.WarnOfDrives(*answer.mutable_unknowns());
   answer.mutable_unknowns()->add_notes(kFallbackCaveat);
   AddHeadlines(answer);
   return answer;

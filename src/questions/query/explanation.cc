@@ -21,6 +21,10 @@ std::string_view Finding(const std::string& kind) {
     return "When replies from {1} were held, the answers of {0} came later, so a slow {1} slows them.";
   if (kind == "depends")
     return "When calls to {1} were held up, the answers of {0} came later, so a slow {1} slows them.";
+  if (kind == "drives") {
+    return "When a request to {0} was held in place of its answer, its host's calls to {1} came later, "
+           "so the request leads to them by some other way than that answer.";
+  }
   if (kind == "reaches")
     return "When requests to {0} were held, calls to {1} came later, so they lead there.";
   if (kind == "precedes")

@@ -20,8 +20,9 @@ namespace {
 
 std::vector<const pb::Edge*> EdgesOf(const Graph& graph, std::span<const std::string> kinds) {
   for (const std::string& kind : kinds) {
-    if (kind != "calls" && kind != "depends" && kind != "reaches" && kind != "precedes" && kind != "seen") {
-      throw Error("kind: \"{}\" is not calls, seen, depends, reaches or precedes", kind);
+    if (kind != "calls" && kind != "drives" && kind != "depends" && kind != "reaches" && kind != "precedes" &&
+        kind != "seen") {
+      throw Error("kind: \"{}\" is not calls, drives, seen, depends, reaches or precedes", kind);
     }
   }
   std::vector<const pb::Edge*> edges;
@@ -62,7 +63,7 @@ std::string DotLabel(std::string_view text) {
 
 std::string_view DotStyle(const pb::Edge& edge) {
   if (edge.kind() == "calls") return edge.has_waits() && !edge.waits().stale() ? "bold" : "solid";
-  return edge.kind() == "reaches" ? "dashed" : "dotted";
+  return edge.kind() == "reaches" || edge.kind() == "drives" ? "dashed" : "dotted";
 }
 
 // Declares each attribute when it is first used.
@@ -165,6 +166,7 @@ std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
     const pugi::xml_node element = writer.AddEdge(edge->from(), edge->to(), edge->kind());
     writer.Set(element, "experiment", "string", edge->experiment());
     writer.Set(element, "statistic", edge->statistic());
+    if (edge->has_grounds()) writer.Set(element, "grounds", "string", edge->grounds());
     writer.Set(element, "calls_per_request", edge->calls_per_request());
     writer.Set(element, "calls_per_s", edge->calls_per_s());
     writer.Set(element, "waits", "boolean", edge->has_waits() ? "true" : "false");

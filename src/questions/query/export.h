@@ -8,10 +8,10 @@
 
 namespace ripplemap::query {
 
-inline const std::vector<std::string> kDefaultExportKinds = {"calls", "seen"};
+inline const std::vector<std::string> kDefaultExportKinds = {"calls", "drives", "seen"};
 inline const std::vector<std::string> kExportFormats = {"dot", "graphml", "backstage"};
 
-// Each throws Error for a kind that is not calls, seen, depends, reaches or precedes.
+// Each throws Error for a kind that is not calls, drives, seen, depends, reaches or precedes.
 std::string ToDot(const Graph& graph, std::span<const std::string> kinds);
 std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds);
 // Backstage has no place for a doubt, so it gets only the confirmed calls between two services.

@@ -27,6 +27,7 @@ constexpr double kRatesMayDiffer = 1.2;
 Kind KindOf(const pb::Edge& edge) {
   if (edge.kind() == "calls") return Kind::kCalls;
   if (edge.kind() == "depends") return Kind::kDepends;
+  if (edge.kind() == "drives") return Kind::kDrives;
   return edge.kind() == "reaches" ? Kind::kReaches : Kind::kPrecedes;
 }
 
@@ -363,6 +364,15 @@ void Graph::AddLeaps(Node& node, std::vector<size_t>& places) {
     Call& step = node.steps_into[places[arc.other]];
     step.depends = arc.edge;
     step.stale = arc.edge->stale() && (step.stale || step.standing != Standing::kWaits);
+  }
+  for (const Arc& arc : node.incoming) {
+    if (arc.kind != Kind::kDrives || places[arc.other] != kAbsent) continue;
+    places[arc.other] = node.steps_into.size();
+    node.steps_into.push_back({.other = arc.other,
+                               .standing = Standing::kDriven,
+                               .edge = arc.edge,
+                               .leap = true,
+                               .stale = arc.edge->stale()});
   }
   for (const auto& [from, trace] : node.traces_into) {
     if (trace->ignored()) continue;

@@ -19,7 +19,7 @@
 
 namespace ripplemap::query {
 
-enum class Kind : uint8_t { kCalls, kReaches, kPrecedes, kDepends };
+enum class Kind : uint8_t { kCalls, kReaches, kPrecedes, kDepends, kDrives };
 
 // One end's view of an edge.
 struct Arc {
@@ -28,8 +28,9 @@ struct Arc {
   const pb::Edge* edge;
 };
 
-// How much is known of a call, from most to least.
-enum class Standing : uint8_t { kWaits, kProved, kSeen, kDeclared };
+// How much is known of a call, from most to least. A `drives` edge doesn't show that the service is the
+// caller.
+enum class Standing : uint8_t { kWaits, kProved, kDriven, kSeen, kDeclared };
 
 struct StepRates {
   Interval gain;  // measured, or else what it would be if every call were waited for

@@ -9,8 +9,8 @@
 namespace ripplemap::query {
 namespace {
 
-constexpr const char* kDependences[] = {"waits", "calls", "seen", "declared"};      // by Standing
-constexpr const char* kBases[] = {"measured", "inferred", "possible", "possible"};  // by Basis
+constexpr const char* kDependences[] = {"waits", "calls", "drives", "seen", "declared"};  // by Standing
+constexpr const char* kBases[] = {"measured", "inferred", "possible", "possible"};        // by Basis
 
 Standing StandingOfStep(const Call& step) { return step.waits() ? Standing::kWaits : step.standing; }
 
@@ -108,7 +108,8 @@ Basis Spread::BasisOf(ServiceId id) const {
 
 void Spread::DescribePath(ServiceId id, Route route, pb::BlastRadius::Hit& hit) const {
   for (hit.add_path(graph_.name(id)); route.unlisted == nullptr; route = ties_[id].route) {
-    if (route.step->leap && route.step->standing != Standing::kDeclared) {
+    const Standing standing = route.step->standing;
+    if (route.step->leap && standing != Standing::kDriven && standing != Standing::kDeclared) {
       const auto [caller, callee] =
           towards_callers() ? std::pair(id, route.previous) : std::pair(route.previous, id);
       std::vector<ServiceId> calls = ShortestCallPath(graph_, caller, callee, Standing::kSeen);
@@ -148,6 +149,15 @@ void Spread::Describe(ServiceId id, pb::BlastRadius::Hit& hit) const {
   } else if (tie.bound != nullptr && basis != Basis::kMeasured) {
     hit.set_gain_high(tie.bound->gain_high());
   }
+}
+
+void Spread::WarnOfDrives(pb::Unknowns& unknowns) const {
+  if (std::ranges::count(reached_, Standing::kDriven, [this](ServiceId id) { return StandingOf(id); }) == 0)
+    return;
+  Warn(
+      "A `drives` shows that a service's requests move its host's calls. It shows neither which "
+      "program makes them, nor how many, nor that the answers wait for them.",
+      unknowns);
 }
 
 std::vector<ServiceId> Ranked(const Spread& spread, const std::function<double(ServiceId)>& weight) {

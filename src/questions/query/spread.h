@@ -50,6 +50,8 @@ class Spread {
   int StepsTo(ServiceId id) const { return ties_[id].route.steps; }
   // Fills in all but the amounts.
   void Describe(ServiceId id, pb::BlastRadius::Hit& hit) const;
+  // Says what a `drives` edge doesn't show, if one is the weakest step of any path.
+  void WarnOfDrives(pb::Unknowns& unknowns) const;
 
  private:
   struct Route {

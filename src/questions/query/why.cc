@@ -20,7 +20,7 @@ using google::protobuf::Timestamp;
 
 // By Standing.
 constexpr const char* kCallVerdicts[] = {"The answers of {} wait for {}. ",
-                                         "No test has shown that {} waits for {}. ",
+                                         "No test has shown that {} waits for {}. ", "",
                                          "{} is seen to call {}, but no experiment has proved it yet. "};
 
 // `source` is an edge, its wait, a removal or a test.
@@ -62,6 +62,7 @@ void AddHistory(const pb::Map& map, std::vector<pb::TestRecord> tests, pb::Why& 
     *why.add_tests() = std::move(test);
   }
   for (const pb::Edge& edge : why.edges()) {
+    if (edge.has_grounds()) continue;  // its test is that of the `drives`
     AddEvent(edge, edge.kind(), "confirmed", &edge.last_confirmed(), why);
     if (edge.has_waits()) AddEvent(edge.waits(), "waits", "confirmed", &edge.waits().last_confirmed(), why);
     ExplainClaim(edge, edge.kind(), why);
@@ -87,6 +88,13 @@ std::string Verdict(const pb::Why& why, const Call* call, const pb::Map& map) {
            (edge->stale() ? ". That edge is stale: it has not been confirmed lately. " : ". ");
   };
   std::string verdict = claim("calls", "{} calls {}");
+  if (std::ranges::any_of(why.edges(), &pb::Edge::has_grounds))
+    verdict += "That rests on the catalog, which declares the caller's hosts dedicated to it. ";
+  if (verdict.empty()) {
+    verdict = claim("drives",
+                    "{0} drives {1}: its requests change when its host calls {1}, though nothing shows which "
+                    "program makes those calls");
+  }
   if (verdict.empty()) verdict = claim("reaches", "Requests to {} lead to {}, but no direct call is proved");
   const auto depends = std::ranges::find(why.edges(), "depends", &pb::Edge::kind);
   if (depends != why.edges().end())

@@ -67,6 +67,7 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   summary.set_services(std::ranges::count(map.catalog().services(), false, &pb::Catalog::Service::retired));
   summary.set_calls(count("calls"));
   summary.set_depends(count("depends"));
+  if (const auto drives = count("drives")) summary.set_drives(drives);
   summary.set_reaches(count("reaches"));
   summary.set_precedes(count("precedes"));
   summary.set_stale(std::ranges::count(map.edges(), true, &pb::Edge::stale));
@@ -89,6 +90,7 @@ pb::ClusterStatus::MapSummary SummarizeSection(const pb::Map& section) {
 void AddSummary(const pb::ClusterStatus::MapSummary& part, pb::ClusterStatus::MapSummary& whole) {
   whole.set_calls(whole.calls() + part.calls());
   whole.set_depends(whole.depends() + part.depends());
+  if (part.has_drives()) whole.set_drives(whole.drives() + part.drives());
   whole.set_reaches(whole.reaches() + part.reaches());
   whole.set_precedes(whole.precedes() + part.precedes());
   whole.set_stale(whole.stale() + part.stale());

@@ -130,7 +130,8 @@ pb::Verification Verify(Control& source, const pb::Map& map, const ClaimFilter& 
   ClaimsByTime by_time;
   for (const pb::Edge& edge : map.edges()) {
     if (edge.kind() == "depends") gains[edge.experiment()] = &edge;
-    AddClaim(edge, edge.kind(), edge, filter, result, by_time);
+    // A declaration is no evidence, so what is checked of such an edge is the `drives` that it follows from.
+    AddClaim(edge, edge.grounds() == kDedicated ? "drives" : edge.kind(), edge, filter, result, by_time);
     if (edge.has_waits()) AddClaim(edge, "waits", edge.waits(), filter, result, by_time);
   }
   for (const pb::Removal& removal : map.removed())

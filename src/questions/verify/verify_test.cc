@@ -59,6 +59,13 @@ TEST_F(Verifying, ACallsTestBearsOutTheCallAndTheReach) {
   EXPECT_EQ(Run().failed(), 0);
 }
 
+TEST_F(Verifying, ADrivesTestBearsOutACallOnlyOnTheGroundsOfADeclaration) {
+  test_.set_kind("drives");
+  EXPECT_EQ(Failure(), "its test confirmed a drives b");
+  edge_.set_grounds("dedicated");
+  EXPECT_EQ(Failure(), "");
+}
+
 TEST_F(Verifying, ATestFailsWithOneThatItRestsOn) {
   test_.add_rests_on("e-0");
   EXPECT_EQ(Failure(), "it rests on the test e-0, which is not stored");

@@ -61,11 +61,9 @@ Sensor SensorOf(const pb::AgentConfig& config) {
   if (config.inject_only()) {
     if (!name.empty() && name != "connections")
       throw Error("agent.inject_only: remove it to use another sensor");
-    LogWarning(
-        "agent.inject_only is obsolete, so this agent records connections and holds nothing. Remove it to "
-        "have this host's services tested, or replace it with `sensor: connections`");
+    return Sensor::kRequests;  // which its kernel must find, to hold them
   }
-  if (name == "connections" || config.inject_only()) return Sensor::kConnections;
+  if (name == "connections") return Sensor::kConnections;
   if (name == "requests") return Sensor::kRequests;
   if (name == "owners" || name.empty()) return Sensor::kOwners;
   throw Error("agent.sensor: \"{}\" is not connections, requests or owners", name);
@@ -126,6 +124,7 @@ class Agent {
         recorder_(
             {.first = {SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
              .sensor = sensor_,
+             .inject_only = node.config.agent().inject_only(),
              .whole_records = node.config.agent().whole_records(),
              .ignores_interfaces = std::ranges::any_of(node.config.agent().ignored_interfaces(),
                                                        [](const std::string& name) { return name != "lo"; }),
@@ -375,6 +374,7 @@ class Agent {
   void ReportHealth() {
     pb::AgentHealth health;
     health.set_boot(recorder_.boot());
+    health.set_inject_only(node_.config.agent().inject_only());
     health.set_marking(HoldsMessages() && why_not_marking_.empty());
     health.set_why_not_marking(why_not_marking_);
     health.set_why_not_following(following_.why_not());

@@ -83,7 +83,11 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
       return;
     case kEventRequest:
     case kEventReply:
-      return AddMessage(event, clocks);
+      if (event.swap != 0) AddSwap(event, clocks);
+      if (!options_.inject_only) AddMessage(event, clocks);
+      return;
+    case kEventLateAnswer:
+      return AddSwap(event, clocks);
     case kEventStart:
       return AddStart(event, clocks);
     case kEventEstablished:
@@ -200,6 +204,11 @@ void Recorder::Retire(const OpenFlow& flow, SpanId span) {
   WriteFlow(flow);
   if (flow.record.refused && flow.record.direction != Direction::kInbound)
     retired_refusals_[flow.sequence] = {flow.record.ends, flow.span, span};
+}
+
+void Recorder::AddSwap(const Event& event, const ClockReading& clocks) {
+  const auto opened = event.opens != 0 ? flows_.find(FromWire(event.tuple)) : flows_.end();
+  swaps_.Add(event, opened == flows_.end() ? 0 : opened->second.start_ns, clocks);
 }
 
 void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
@@ -392,6 +401,7 @@ void Recorder::NoteIgnoredInterfaces(SpanId span) {
 template <typename Record>
 void Recorder::Write(SpanId span, Record record, uint64_t count) {
   if (span < next_seal_.span) return;  // it was written as still open, or is older than this boot
+  if (options_.inject_only && !std::is_same_v<Record, ReplyRecord>) return;
   if (spool_full_) return Drop(span, std::max<uint64_t>(count, 1));
   SpanFor(span).writer.Add(std::move(record));
   totals_.records += count;
@@ -411,8 +421,8 @@ void Recorder::Drop(SpanId span, uint64_t records) {
 
 Recorder::OpenSpan& Recorder::SpanFor(SpanId span) {
   if (const auto found = spans_.find(span); found != spans_.end()) return found->second;
-  PieceWriter writer({span, next_seal_.host, next_seal_.boot}, Source::kAgent, options_.sink,
-                     options_.sensor);
+  const Source source = options_.inject_only ? Source::kInjector : Source::kAgent;
+  PieceWriter writer({span, next_seal_.host, next_seal_.boot}, source, options_.sink, options_.sensor);
   return spans_.emplace(span, OpenSpan{.writer = std::move(writer)}).first->second;
 }
 
@@ -453,6 +463,8 @@ void Recorder::SealNext() {
     }
   }
   absl::erase_if(retired_refusals_, [&](const auto& entry) { return entry.second.retired_in < span; });
+  for (const ReplyRecord& swap : swaps_.Take(span, [this](uint64_t time_ns) { return HeldUs(time_ns); }))
+    Write(span, swap);
   for (auto& [reply, time_ns] : open.marked_replies) {
     reply.coin.held_us = HeldUs(time_ns);
     Write(span, reply);

@@ -19,6 +19,7 @@
 #include "roles/agent/followed_span.h"
 #include "roles/agent/kernel/bpf/shared.h"
 #include "roles/agent/kernel/open_connections.h"
+#include "roles/agent/swap_log.h"
 
 namespace ripplemap {
 
@@ -32,7 +33,8 @@ class Recorder {
   struct Options {
     PieceId first;  // names the span in which watching began, which is therefore incomplete
     Sensor sensor = Sensor::kOwners;
-    bool whole_records = false;  // as in AgentConfig
+    bool inject_only = false;  // these two are as in AgentConfig
+    bool whole_records = false;
     bool ignores_interfaces = false;
     PieceWriter::Sink sink;
     // As in Owners. The first three are asked only with Sensor::kOwners.
@@ -136,6 +138,7 @@ class Recorder {
   void CountFailure(SpanId span, const Endpoints& ends, uint32_t owner);
   // Writes a flow that is about to be forgotten.
   void Retire(const OpenFlow& flow, SpanId span);
+  void AddSwap(const Event& event, const ClockReading& clocks);
   void AddMessage(const Event& event, const ClockReading& clocks);
   ChannelLog::Placement Place(const ChannelRecord& record, SpanId span) const;
   void Count(SpanId span, CensusRecord record, bool undone = false);
@@ -163,6 +166,7 @@ class Recorder {
   SpanId first_span_;  // of this boot
   std::map<SpanId, OpenSpan> spans_;
   DoubtedFlows doubted_;
+  SwapLog swaps_;
   ChannelLog last_sealed_;  // for its counts
   absl::flat_hash_map<Endpoints, OpenFlow, EndsHash> flows_;
   absl::flat_hash_map<uint32_t, RetiredRefusal> retired_refusals_;  // by sequence number

@@ -49,6 +49,7 @@ Claim& Claims::Confirm(ClaimKey key, const pb::TestRecord& record) {
   edge.set_threshold(record.threshold());
   *edge.mutable_last_confirmed() = record.concluded();
   edge.set_stale(false);
+  edge.clear_grounds();
   return claim;
 }
 

@@ -21,6 +21,10 @@ constexpr Micros kLongestLosingTest = 4 * kHour;
 
 std::string Describe(ClaimKey claim, ChannelKey input, ChannelKey output, pb::Reading reading,
                      const Catalog& catalog) {
+  if (KindOf(claim) == ClaimKind::kDrives) {
+    return fmt::format("holding requests to {}, and not their answers, moves its host's calls to {}",
+                       catalog.service(FromOf(claim)).name(), catalog.service(ToOf(claim)).name());
+  }
   const bool relayed = input == RelayKey(FromOf(claim)) && KindOf(claim) == ClaimKind::kCalls;
   const char* held = IsInbound(input) ? "requests to" : "replies from";
   return fmt::format("holding {} {} moves {} {}{}", relayed ? "the work that sends requests to" : held,
@@ -50,9 +54,9 @@ Ledger::Part& Ledger::PartFor(const pb::Evidence& evidence, Question& question) 
   // One input's weights are at most 1/3, 1/6, 1/10 and so on, which add up to 1. A part that proves nothing
   // costs about its weight in nats, so the later ones of a question with many get less.
   const auto rank = static_cast<double>(same_input.size());
-  // A wait has only one test.
+  // Any other kind of claim than a call has only one test.
   const double weight =
-      KindOf(evidence.claim()) == ClaimKind::kWaits
+      KindOf(evidence.claim()) != ClaimKind::kCalls
           ? 0.95 * std::pow(0.05, rank)
           : 2 / ((rank + 2) * (rank + 3)) / (1 + static_cast<double>(question.parts.size()) / 8);
   const auto after = std::ranges::upper_bound(question.parts, evidence.input(), {}, &Part::input);

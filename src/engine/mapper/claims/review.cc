@@ -7,6 +7,7 @@
 
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
+#include "engine/mapper/claims/dedication.h"
 #include "engine/mapper/common/timestamps.h"
 #include "engine/mapper/draw_map.h"
 #include "engine/stats/bets.h"
@@ -119,8 +120,15 @@ class Review {
 };
 
 // Whether nothing but the test of a chain of calls stands behind the claim, or a call that has failed.
-bool IsUnsupported(ClaimKey key, const Claims& claims) {
+// A `drives` is not tested again once the kernel has named the caller, so it goes when it has grown stale.
+bool IsUnsupported(ClaimKey key, const Claims& claims, const ReviewSources& sources) {
   if (KindOf(key) == ClaimKind::kPrecedes) return true;
+  const pb::Edge& edge = claims.all().at(key).edge();
+  if (edge.has_grounds()) return !IsDrivenOnDedicatedHosts(key, claims, sources.catalog, sources.inventory);
+  if (KindOf(key) == ClaimKind::kDrives) {
+    const Claim* named = claims.Published(WithKind(key, ClaimKind::kCalls));
+    return edge.stale() && named != nullptr && !named->edge().has_grounds() && !named->edge().stale();
+  }
   const auto call = claims.all().find(WithKind(key, ClaimKind::kCalls));
   if (call == claims.all().end()) return true;
   if (!call->second.has_removal()) return false;
@@ -201,13 +209,14 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
     claims.Remove(key, record);
   };
   // The claims on one pair of services follow each other, the call first, and are as fresh as the call.
+  // A `drives` stands alone.
   std::optional<ClaimKey> call;
   Sighting sighting;
   bool call_in_doubt = false;
   for (const auto& [key, claim] : claims.all()) {
     if (claim.has_removal()) continue;
     const ClaimKind kind = KindOf(key);
-    if (IsUnsupported(key, claims)) {
+    if (IsUnsupported(key, claims, sources)) {
       remove_on(kWithdrawn, key);
       continue;
     }
@@ -216,7 +225,8 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
       remove_on(kRetired, key);
       continue;
     }
-    if (std::exchange(call, WithKind(key, ClaimKind::kCalls)) != WithKind(key, ClaimKind::kCalls)) {
+    const ClaimKey first = kind == ClaimKind::kDrives ? key : WithKind(key, ClaimKind::kCalls);
+    if (std::exchange(call, first) != first) {
       sighting = review.CallsOf(FromOf(key), ToOf(key));
       const Claim& called = claims.all().at(*call);
       if (called.doubted() && IsBorneOut(called, sighting, sources.identities)) claims.ClearDoubt(*call);
@@ -255,6 +265,7 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
         claims.Remove(key, records.emplace_back(SilenceRecord(key, silent_for, catalog, threshold, now)));
     }
   }
+  PublishDedicatedCalls(catalog, sources.inventory, claims);
 }
 
 }  // namespace ripplemap

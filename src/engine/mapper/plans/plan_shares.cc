@@ -25,6 +25,7 @@ void MakeWayForUrgentRules(pb::InstancePlan& instance) {
 
 void MergeInstance(pb::InstancePlan& part, pb::InstancePlan& whole) {
   if (part.has_on_requests()) KeepKeener(part.on_requests(), *whole.mutable_on_requests());
+  if (part.has_swap()) whole.mutable_swap()->Swap(part.mutable_swap());
   if (part.has_own_clients()) whole.mutable_own_clients()->Swap(part.mutable_own_clients());
   if (whole.on_replies().empty()) return whole.mutable_on_replies()->Swap(part.mutable_on_replies());
   absl::flat_hash_map<HostId, pb::InstancePlan::ReplyRule*> by_client;

@@ -141,9 +141,13 @@ void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, co
   absl::btree_set<uint32_t> ports;
   absl::btree_map<ServiceId, pb::OwnClients> own_clients;
   pb::HostPlan plan;
+  hosts_[id].swapped.clear();
   for (const pb::Wish* wish : wishes) {
     if (wish->kind() == pb::Wish::ON_REQUESTS) {
       KeepKeener(wish->rule(), *instances[wish->service()].mutable_on_requests());
+    } else if (wish->kind() == pb::Wish::SWAPS && !catalog.host(id).agentless()) {
+      *instances[wish->service()].mutable_swap() = wish->rule();
+      hosts_[id].swapped.push_back(wish->service());
     } else if (wish->kind() == pb::Wish::OWN_CALLS) {
       own_clients[wish->service()] = wish->own_clients();
     } else if (wish->kind() == pb::Wish::RECORDING) {
@@ -261,14 +265,14 @@ std::string Planner::ShareOf(HostId id, const Catalog& catalog) const {
   if (host.holds) {
     for (const auto& [wisher, calls] : host.calls) share += calls;
   }
-  if (!host.holds) return share;
   std::string rules;
   pb::InstancePlan name;
   for (const ServiceId service : catalog.ServicesOn(id)) {
+    if (!host.holds && std::ranges::count(host.swapped, service) == 0) continue;
     rules.clear();
     if (const auto own = host.own_rules.find(service); own != host.own_rules.end()) rules = own->second;
     for (auto entry = host.reply_rules.lower_bound({service, 0});
-         entry != host.reply_rules.end() && entry->first.first == service; ++entry)
+         host.holds && entry != host.reply_rules.end() && entry->first.first == service; ++entry)
       AppendField(pb::InstancePlan::kOnRepliesFieldNumber, entry->second, rules);
     if (shard_.Has(service)) {
       AppendField(pb::InstancePlan::kOwnClientsFieldNumber,

@@ -36,7 +36,8 @@ class Planner {
   // Replaces the host's wishes with those in `wishes` that are this shard's.
   void SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& catalog);
   void NoteHeard(HostId host) { hosts_[host].heard = hosts_[host].reports = true; }
-  // A host that records only connections gets no rules, since no test could read its holds.
+  // A host that records only connections gets no rules but for swaps, since no other test could read its
+  // holds.
   void SetSensor(HostId id, Sensor sensor);
   // A serialized Wishes.
   const std::string& wishes(HostId host) const { return hosts_[host].wishes; }
@@ -68,6 +69,7 @@ class Planner {
     absl::btree_map<ServiceId, pb::OwnClients> own_clients;                  // as it has found them
     absl::btree_map<HostId, std::string> calls;  // HostPlans with CallPlans alone, by the host that wished
     std::vector<HostId> holders;                 // whose `calls` have an entry of its
+    std::vector<ServiceId> swapped;              // those that have a rule for swaps
     bool holds = true;
     bool reports = false;
     std::optional<bool> reported;  // when the last shares were made

@@ -1,13 +1,14 @@
-// The three ways in which a call is known, and how each is drawn.
+// The ways in which a call is known, and how each is drawn.
 import { h } from "./dom";
 import { Edge, Link, SeenCall } from "./types";
 
-export type Standing = "waits" | "calls" | "seen";
+export type Standing = "waits" | "calls" | "drives" | "seen";
 export type Call = SeenCall & Partial<Edge> & { standing: Standing };
 
 const MEANINGS: Record<Standing, string> = {
   waits: "proved, and waited for",
   calls: "proved, not shown to wait",
+  drives: "moves its host's calls",
   seen: "seen, not yet proved",
 };
 
@@ -15,7 +16,7 @@ const MEANINGS: Record<Standing, string> = {
 export function allCalls(proved: Edge[], seen: SeenCall[], depends: Edge[]): Call[] {
   const waits = (call: Edge) => call.waits ?? depends.some(({ from, to }) => from === call.from && to === call.to);
   const calls: Call[] = [
-    ...proved.map((edge): Call => ({ ...edge, standing: waits(edge) ? "waits" : "calls" })),
+    ...proved.map((edge): Call => ({ ...edge, standing: edge.kind === "drives" ? "drives" : waits(edge) ? "waits" : "calls" })),
     ...seen.map((call): Call => ({ ...call, standing: "seen" })),
   ];
   return calls.sort((a, b) => b.calls_per_s - a.calls_per_s);

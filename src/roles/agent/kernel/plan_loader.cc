@@ -69,7 +69,8 @@ void AddRule(const RuleKey& key, const pb::TrialRule& rule, bool swaps, uint32_t
                                               .longest_hold_us = rule.longest_hold_us(),
                                               .yields = rule.yields() ? 1U : 0U,
                                               .until_us = rule.until_us(),
-                                              .swaps = swaps ? 1U : 0U},
+                                              .swaps = swaps ? 1U : 0U,
+                                              .first_turn = swaps ? rule.first_turn() : 0},
                                              budget_ppm);
   if (limited.share == 0) return;
   TrialRule& kept = rules.try_emplace(key, limited).first->second;

@@ -147,7 +147,8 @@ void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts, std::
 }
 
 bool PlanBoard::Concerns(const Unheard& unread, HostId host) const {
-  return unread.holders.contains(host) || HoldsRepliesTo(unread.clients, plans_[host]);
+  return unread.holders.contains(host) || HoldsRepliesTo(unread.clients, plans_[host]) ||
+         (!unread.clients.empty() && HoldsCalls(plans_[host]));
 }
 
 // The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
@@ -170,6 +171,10 @@ void PlanBoard::SpareUnread(pb::HostPlan& plan) const {
   for (const auto& entry : unread_) {
     const Unheard& hosts = entry.second;
     if (hosts.holders.contains(plan.host())) plan.clear_calls();
+    for (pb::CallPlan& calls : *plan.mutable_calls()) {
+      if (hosts.clients.contains(calls.server()))
+        calls.clear_swap();  // whose test reads the server's records
+    }
     for (pb::InstancePlan& instance : *plan.mutable_instances()) {
       if (hosts.holders.contains(plan.host())) ClearRules(instance);
       auto& rules = *instance.mutable_on_replies();

@@ -292,6 +292,18 @@ TEST_F(Plans, TellBothHostsWhenTwoServicesHaveOneCommandLine) {
   EXPECT_THAT(ParseMessage<pb::HostPlan>(renewal.changed().at("h1")).namesakes(), testing::ElementsAre(1));
 }
 
+TEST_F(Holders, NoCallerSwapsForAServerWhoseRecordsAreUnread) {
+  Declare(true, 0);
+  ASSERT_EQ(HoldersAfter(2 * kMinute), "caller");
+  pb::HostPlan plan = Pushed("h0");
+  plan.mutable_calls(0)->mutable_swap()->set_share(1);
+  board_.Post(8, board_.catalog(), {{0, plan.SerializeAsString()}});
+  board_.Vouch(policy_, clock_.Steady());
+  EXPECT_TRUE(Pushed("h0").calls(0).has_swap());
+  board_.SetUnread("west", {1});
+  EXPECT_FALSE(Pushed("h0").calls(0).has_swap());
+}
+
 TEST_F(Plans, AHostThatBecomesUnreadChangesOnlyThePlansThatNameIt) {
   auto plan = ParseMessage<pb::HostPlan>(PlanOf(1).second);
   plan.mutable_instances(0)->mutable_on_replies()->DeleteSubrange(0, 1);  // h2's

@@ -42,4 +42,9 @@ bool HoldsRepliesTo(const std::set<HostId>& hosts, std::string_view plan) {
   });
 }
 
+bool HoldsCalls(std::string_view plan) {
+  CodedInputStream input(reinterpret_cast<const uint8_t*>(plan.data()), static_cast<int>(plan.size()));
+  return AnyOf(pb::HostPlan::kCallsFieldNumber, input, [] { return true; });
+}
+
 }  // namespace ripplemap::controller

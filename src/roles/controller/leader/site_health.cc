@@ -126,7 +126,7 @@ void AddProblem(const std::string& subject, const std::string& reason, pb::Clust
 SiteHealth SiteHealth::Ask(SiteClient& collectors, OverrunBook& overruns) {
   SiteHealth health;
   health.SetCollectors(AskCollectors(collectors));
-  health.agents = collectors.Agents(&overruns);
+  health.SetAgents(collectors.Agents(&overruns));
   return health;
 }
 
@@ -142,10 +142,27 @@ void SiteHealth::SetHosts(const std::string& site, const Catalog& catalog) {
   });
 }
 
+void SiteHealth::SetAgents(std::vector<pb::AgentState> heard) {
+  agents = std::move(heard);
+  for (const pb::AgentState& agent : agents) {
+    if (agent.has_health()) inject_only.erase(agent.host());
+    if (agent.health().inject_only()) inject_only.insert(agent.host());
+  }
+}
+
 std::vector<CollectorStatus> SiteHealth::AskCollectors(SiteClient& collectors) {
   pb::StateRequest request;
   request.set_with_exported_hosts(true);
   return collectors.Collectors(request);
+}
+
+std::set<std::string> SiteHealth::UnexportedHosts() const {
+  std::set<std::string> hosts = inject_only;
+  for (const CollectorStatus& collector : collectors) {
+    if (!TakesRecords(collector)) continue;
+    for (const std::string& host : collector.state.exported_hosts()) hosts.erase(host);
+  }
+  return hosts;
 }
 
 std::set<HostId> SiteHealth::UnservedHosts(const std::string& site, const Catalog& catalog) const {
@@ -190,6 +207,7 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
   }
 
   HostsByProblem hosts_by_problem;
+  const std::set<std::string> unexported = UnexportedHosts();
   std::vector<bool> reporting(catalog.host_count());
   for (const pb::AgentState& agent : agents) {
     if (agent.silent_for_us() > kAgentTimeout) continue;
@@ -205,7 +223,10 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
       continue;
     }
     reporting[host] = true;
-    if (unread.contains(host)) {
+    if (unexported.contains(agent.host())) {
+      hosts_by_problem["no holds: its flow exports reach no collector, or lack delay_seconds"].push_back(
+          agent.host());
+    } else if (unread.contains(host)) {
       hosts_by_problem["no holds: no complete span of its records has been analysed lately"].push_back(
           agent.host());
     }

@@ -16,6 +16,8 @@ namespace ripplemap::controller {
 struct SiteHealth {
   std::vector<CollectorStatus> collectors;
   std::vector<pb::AgentState> agents;
+  // The hosts that need a flow exporter. They stay here while an agent is on its way to another collector.
+  std::set<std::string> inject_only;
   bool had_agents = false;  // which a collector forgets when it restarts
   bool has_hosts = true;
 
@@ -25,9 +27,12 @@ struct SiteHealth {
 
   void SetCollectors(std::vector<CollectorStatus> heard);
   void SetHosts(const std::string& site, const Catalog& catalog);
+  void SetAgents(std::vector<pb::AgentState> heard);
 
   // Why records can't be stored twice there, or "".
   std::string WhyPaused() const;
+  // The hosts that need a flow exporter, and that no collector which takes records can vouch for.
+  std::set<std::string> UnexportedHosts() const;
   // The site's hosts whose records no collector is known to be storing just now.
   std::set<HostId> UnservedHosts(const std::string& site, const Catalog& catalog) const;
   // Adds the site, and its collectors' and hosts' problems. `unread` is as from the dispatcher.

@@ -110,5 +110,22 @@ TEST(SiteHealth, ShowsWhatACollectorHasDroppedHoweverManyOfItsExportersHaveProbl
   EXPECT_THAT(status.problems(8).reason(), testing::HasSubstr("93 more"));
 }
 
+TEST(SiteHealth, AHostThatOnlyInjectsNeedsACollectorThatTakesItsExports) {
+  SiteHealth health{.collectors = {{"a"}, {"b"}}};
+  pb::AgentState agent;
+  agent.set_host("h0");
+  agent.mutable_health()->set_inject_only(true);
+  health.SetAgents({agent});
+  health.collectors[0].state.add_exported_hosts("h0");
+  EXPECT_THAT(health.UnexportedHosts(), testing::IsEmpty());
+  health.collectors[0] = {"a", "connection refused"};
+  pb::ClusterStatus status;
+  health.Describe("east", Catalog(SmallCatalog(1)), status);
+  EXPECT_EQ(status.problems().rbegin()->reason(),
+            "no holds: its flow exports reach no collector, or lack delay_seconds");
+  health.SetAgents({});
+  EXPECT_THAT(health.UnexportedHosts(), testing::ElementsAre("h0"));
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

@@ -53,13 +53,16 @@ void SiteRelay::Restrict() {
   const std::scoped_lock restricting(restricting_);
   Limits limits = limits_();
   const std::shared_ptr<const Catalog> catalog = board_.catalog();
+  std::set<std::string> unexported;
   std::set<HostId> unserved;
   {
     const std::scoped_lock lock(mutex_);
     if (catalog) health_.SetHosts(site_, *catalog);
     limits.paused = limits.paused || !catalog || !has_looked() || !health_.WhyPaused().empty();
+    if (catalog) unexported = health_.UnexportedHosts();
     if (catalog) unserved = health_.UnservedHosts(site_, *catalog);
   }
+  for (const std::string& host : unexported) limits.unread.insert(catalog->FindHost(host));
   board_.SetPaused(site_, limits.paused);
   board_.SetUnread(site_, std::move(limits.unread), std::move(unserved));
 }
@@ -101,7 +104,7 @@ void SiteRelay::WatchAgents() {
   board_.NoteAddresses(agents, asked_at);
   board_.NoteCommands(agents);
   const std::scoped_lock lock(mutex_);
-  health_.agents = std::move(agents);
+  health_.SetAgents(std::move(agents));
   asked_agents_ = true;
 }
 

@@ -261,7 +261,7 @@ __noinline int PrepareMoment(struct Visit* visit, const struct Flow* flow, struc
   moment->kind = visit->from_client ? kTrialOnRequest : kTrialOnReply;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(id));
   const struct TrialRule* rule = FindRule(visit, flow, moment->kind);
-  if (!instance || !rule) return false;
+  if (!instance || !rule || visit->swap_turn < rule->first_turn) return false;
   moment->rule = *rule;
   visit->budget_ppm = Least(rule->budget_ppm, kBudgetMaxPpm);
   moment->rule.share = rule->yields ? control.spare_share : control.trial_share;

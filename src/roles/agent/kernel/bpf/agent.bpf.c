@@ -165,6 +165,8 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
 
   const bool follows = flow->holding != kHoldingNothing && JoinLane(skb, visit, flow);
   if (has_payload) OnPayload(skb, visit, flow);
+  if (flow->answer_stage != kNoAnswerDue && (visit->payload != kPayloadNone || ends))
+    FollowAnswer(visit, flow);
   if (has_payload && IsDatagramBeforeNat(visit)) AwaitDelivery(visit, flow);
   const bool held = visit->trial.outcome == kTrialMarked && !visit->on_answer;
   const int verdict = held ? Hold(skb, visit, flow) : follows ? Follow(skb, flow, MayWait(visit)) : kPass;

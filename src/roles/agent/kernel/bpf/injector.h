@@ -8,7 +8,10 @@
 #include "roles/agent/kernel/bpf/long_replies.h"
 #include "roles/agent/kernel/bpf/sensor.h"
 
-enum { kOverlapMemoryMessages = 32 };
+enum {
+  kOverlapMemoryMessages = 32,
+  kLastTurn = 3,  // as in Swap
+};
 
 // This draw only spreads the trials, so it needs no secrecy.
 RIPPLE_INLINE bool IsChosen(uint32_t share) {
@@ -110,6 +113,8 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
   const bool holdable = CanBeHeld(visit, flow) && (opens || !IsInBulk(visit, flow));
   const bool chosen = clear && holdable && SuitsRule(visit, flow) && IsChosen(flow->request_share);
   visit->swap = chosen && flow->swaps;
+  visit->swap_turn = opens ? 0 : flow->next_turn == 0 ? kLastTurn : flow->next_turn;
+  if (StartsMessage(visit)) flow->next_turn = Least(visit->swap_turn + 1, kLastTurn);
   if (chosen || !Defer(visit, flow)) Settle(visit, flow);
   return chosen;
 }

@@ -82,7 +82,8 @@ enum EventKind {
   kEventRelease,      // a held packet has left the line. time_ns: its trial's; detail: microseconds held
   kEventProbe,        // the same for a probe
   kEventDelivered,    // in this span, a datagram of the flow has passed the host's firewall
-  kEventFailure,      // a socket has given up connecting. name: as for its SYN; detail: its owner ID
+  kEventLateAnswer,  // a part of an answer has missed its swap's hold. detail: by up to how many microseconds
+  kEventFailure,     // a socket has given up connecting. name: as for its SYN; detail: its owner ID
 };
 
 RIPPLE_INLINE bool HasTuple(uint32_t kind) { return kind != kEventRelease && kind != kEventProbe; }
@@ -117,6 +118,7 @@ struct Event {
   uint8_t alert : 1;        // it has the length of a TLS alert
   uint8_t swap : 1;         // a request that a rule for swaps has drawn, or the answer that got its hold
   uint8_t on_answer : 1;    // such a request is marked, and its answer is owed the hold
+  uint8_t swap_turn : 2;    // as in Swap
   uint32_t turn;  // 1 + its position in its ring. It is written last, and shows that the rest is there
 };
 
@@ -292,6 +294,8 @@ struct Flow {
   uint8_t unsure : 1;             // as in OwnClients of plan.proto
   uint8_t swaps : 1;              // its rule for requests does
   uint8_t asked_bytes;            // of its latest request, up to 255
+  uint8_t next_turn;              // as in Swap, of its next request; 0 until one has been counted
+  uint8_t answer_stage;           // see swaps.h; 0 unless a swap has fallen to its latest answer
   uint8_t phase;
   uint8_t fins;              // a bit for each end that has sent one
   uint8_t http2 : 1;         // it has been seen to exchange pings

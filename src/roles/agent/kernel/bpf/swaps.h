@@ -5,12 +5,17 @@
 #include "roles/agent/kernel/bpf/injector.h"
 #include "roles/agent/kernel/bpf/jumbo.h"
 
+// A held answer's stage goes up by one for each kLateStepUs that its latest part came after its first.
+enum { kNoAnswerDue, kAnswerOwed, kAnswerHeld };
+enum { kLateStepUs = 125 };
+
 // For a request that a rule for swaps has just marked.
 __noinline int FlipSwap(struct Visit* visit, struct Flow* flow, const struct Moment* moment) {
   struct LineState* line = GetLineState();
   if (!visit || !flow || !moment || !line || !SwapFallsOnAnswer(moment->random)) return 0;
   PutOffHold(&line->injector, visit->trial.hold_us, visit->now_us);
   visit->on_answer = true;
+  flow->answer_stage = kAnswerOwed;
   flow->owed_us = visit->trial.hold_us;
   return 0;
 }
@@ -34,5 +39,31 @@ __noinline int HoldOwedAnswer(struct __sk_buff* skb, struct Visit* visit, struct
   visit->budget_ppm = rule->budget_ppm;
   visit->swap = true;
   NoteMark(visit, flow, LaneOfHold(hold_us));
+  return 0;
+}
+
+// A client may wait for any part of an answer, or for the server's FIN. Whatever comes after the first part
+// waits less than the hold, or not at all, and the test must know. This is for each new payload and FIN of a
+// flow with an `answer_stage`, after any hold on it. The answer is over once the client goes on.
+__noinline int FollowAnswer(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  const bool held = flow->answer_stage >= kAnswerHeld;
+  if (visit->from_client) {
+    if (held && !visit->on_answer) flow->answer_stage = kNoAnswerDue;
+    return 0;
+  }
+  if (visit->swap) {
+    flow->answer_stage = kAnswerHeld;
+    return 0;
+  }
+  ReadClock(visit);
+  const uint32_t late_us = held ? Least(Since(visit, flow->held_at_us), kLongestHoldUs) : kLongestHoldUs;
+  const uint32_t steps = late_us / kLateStepUs;
+  if (flow->answer_stage == kAnswerHeld + steps) return 0;
+  flow->answer_stage = late_us == kLongestHoldUs ? kNoAnswerDue : kAnswerHeld + steps;
+  struct Event event = {0};
+  Describe(visit, kEventLateAnswer, &event);
+  event.detail = (steps + 1) * kLateStepUs;
+  Emit(&event);
   return 0;
 }

@@ -33,10 +33,11 @@ struct Visit {
   uint8_t payload;
   bool first;       // of the payloads that were seen in its direction
   bool in_stream;   // its direction has had no turn for kStreamUs
-  bool extra_turn;  // as in Event, like the next three
+  bool extra_turn;  // as in Event, like the next four
   bool ends_round;
   bool swap;
   bool on_answer;
+  uint8_t swap_turn;
   uint32_t name;
   uint32_t silence_us;
   uint32_t previous_bytes;  // of the message before it, in its direction
@@ -118,6 +119,7 @@ RIPPLE_INLINE void Describe(const struct Visit* visit, enum EventKind kind, stru
   event->before_nat = visit->hook.ingress;
   event->name = visit->name;
   event->swap = visit->swap;
+  event->swap_turn = visit->swap_turn;
   event->on_answer = visit->on_answer;
   event->odds = visit->trial.odds;
   event->hold_us = visit->trial.hold_us;

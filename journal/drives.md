@@ -1,0 +1,65 @@
+# Proving edges from flow records: the swap
+
+## The problem
+
+The brief's detectors read the start times of connections from flow collectors. Since [only the kernel names a caller](only-the-kernel-names-a-caller.md), such records proved nothing.
+The [first attempt](attribution.md) found 0.6% of one mesh's calls in 15 minutes, where a plain test of the same holds finds 41%. So the signal was there, and it was lost in trying to say whose call had moved.
+
+The wrong assumption was that every edge must name a program. `drives` names none.
+
+## The claim
+
+**A `drives` B** if, on a host H of A, holding a request to A changes when H calls B, by a way that doesn't pass through A's answer.
+
+| what moves the call | is it `drives`? |
+| --- | --- |
+| A makes it | Yes, and it is a call |
+| A's request leads to a neighbour on H, which makes it | Yes. It is a true `reaches` |
+| A neighbour's call waits at a lock or a queue that A's request holds | Yes, though the test doesn't look for it: it bets only where requests add calls |
+| A's client, once answered, calls a neighbour or A again (a *sequel*) | No |
+| The two only have a common cause | No |
+
+## The argument
+
+Every trial is held once, for a length `h` that is drawn first. A fair, secret coin then puts the hold on the request, or on its answer.
+
+1. Let the request come at `t`, and A take `L` to answer. With either outcome the client has the answer at `t + L + h`.
+2. Suppose that the request affects H's calls to B only through the answer, or not at all. Then those calls have the same law with either outcome.
+3. The score reads those calls' times, `t`, `h`, and a lag law from earlier spans. None of them depends on the coin.
+4. So the factor `exp(λs·marked) / (½ + ½·exp(λs))` has a mean of 1, and the rest is the argument of [every other test](the-test.md), with the same ledger and threshold.
+
+**Clocks.** `t` is stamped by the holder and the calls by an exporter. Any map from the one clock to the other is sound, if it doesn't read the coin. Ours uses only connections that began before the request.
+A wrong map gives a wrong score, which loses.
+
+The bet is one-sided, and that gives slack. A held answer moves a sequel by exactly `h`, which is the shift that scores highest, so a held request can hardly score higher. And the least stake, a quarter, loses unless over an eighth of the effect is real.
+
+## Its assumptions
+
+| assumption | how it is kept |
+| --- | --- |
+| The whole answer gets the hold | The kernel reports each part that passes without all of it: a late or second message, the tail of a long one, the server's FIN, or an answer that finds no lane. Such a trial stays in, with the highest score that any shift up to the shortfall gives it |
+| A part that misses its hold beyond the law's reach can't matter | It is excused only while the clock's fit is fresh, and with a margin of 20 ms. An answer after the span's seal, a second or more later, is never seen |
+| The next reply on the connection is the answer | Only a TCP connection's only open message is swapped, and none where requests have lately overlapped or HTTP/2 pings are seen |
+| The two holds are equally long | They use the same lane. Requests' times are blurred by about 0.3 ms, so the rest can't show even to an exporter with stamps of 1 µs |
+| `L` has the same law for a request that comes `h` later | A client in step with A's timer breaks this. The scenes below have two such clients |
+| The answer is how A tells its client | If A tells it by another way, such as a callback, that is a way that doesn't pass through the answer, and a true `reaches` as a rule |
+
+Leaving out the trials whose answer missed its hold would be unsound. Only one outcome can fail so, the coin would no longer be fair, and in a sequel every score is high.
+Our first rule scored such a trial as though all calls had come `h` later. That is unsound too: if the client goes on at the first part, which was held, the sequel lands at `2h`, scores nothing, and the held requests win. Hence the highest score over all shifts.
+
+## Who holds
+
+| host | holder | outputs |
+| --- | --- | --- |
+| An exporter records it, and its agent has `inject_only` | That agent | The exporter's connections |
+| The catalog says that it has no agent, and an exporter records it | Each caller's agent | The same |
+| Its agent has the `requests` sensor | That agent | Its own records |
+
+The first row is the brief's design. Its agent writes nothing but swaps, so the cluster knows no more of the host than flow records tell.
+
+| choice | why |
+| --- | --- |
+| A swap is stored among the trials on replies, under its server's address | The collectors already index those by address, and detectors already fetch them for each host. Relays through the mapper would have had to wait out an exporter's delay of up to 8 minutes |
+| Holders report about 64 requests a second of each instance, held or not | The law needs unheld requests. Learning from the exporter's SYNs would miss pools, and mix each client's round trip into the lag. Learning from the trials alone would have a fiftieth of the samples |
+| A Kalman filter for each holder | A quiet holder has a connection in minutes, and a busy one hundreds in a span. The filter weighs both rightly, and is causal |
+| A `dedicated` host is tested by the swap too, and the mapper derives `calls` | A plain hold would be sound there, and four times as quick. But its evidence would be void as soon as the declaration is, and this way one test serves both |

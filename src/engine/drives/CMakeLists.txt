@@ -1,0 +1,1 @@
+ripple_library(engine_drives DEPS engine_core)

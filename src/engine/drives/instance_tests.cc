@@ -1,0 +1,199 @@
+#include "engine/drives/instance_tests.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+#include "engine/core/evidence.h"
+#include "engine/core/market.h"
+#include "engine/span/scatter.h"
+
+namespace ripplemap {
+namespace {
+
+// A call may seem to come before its request by a tick of the records' clock, and by this much more for the
+// error of the fit. Lags are counted from that far back.
+constexpr Offset kFitError = 500;
+// A fit that is sure is not off by anything like this much.
+constexpr Offset kWorstFit = 20 * kMillisecond;
+constexpr Offset kShiftStep = 125;
+constexpr Micros kMemory = 10 * kMinute;
+// A turn is passed over if the next has these shares of its requests, and of its promise.
+constexpr double kMostlyFollows = 0.7;
+constexpr double kTellsAsMuch = 0.4;
+// A hold that overruns in a stall makes its host rest, so more than this many a second prove less.
+constexpr double kMostHoldsPerSecond = 1;
+// A test gets no holds until, at that rate, they would gather this much in little more than its age.
+constexpr double kNatsOfProof = 16;
+constexpr Micros kFirstPatience = 100 * kSecond;
+
+// The two holds of a swap differ by some tens of microseconds, and a very sharp law would see that. So each
+// request is moved back by two random times of up to this, which is less where the ticks blur too.
+constexpr Offset BlurOf(Offset tick) { return std::max(750 - tick / 2, 250); }
+// How far it is moved back in all, on average.
+constexpr Offset LeadOf(Offset tick) { return tick + kFitError + BlurOf(tick); }
+
+// Contention with a neighbour only moves that one's calls, and gives a law that adds none.
+bool IsWorthBets(const std::unique_ptr<PairTester>& tester) {
+  return tester != nullptr && tester->promising() && tester->law().adds_outputs();
+}
+
+// Where a request's lags are counted from. No coin affects it.
+Offset AnchorOf(const Swap& swap, Offset tick) {
+  const uint64_t random = Scatter(uint64_t{swap.connection} << 32 | static_cast<uint32_t>(swap.at));
+  const Offset blur = BlurOf(tick);
+  return swap.at - tick - kFitError -
+         static_cast<Offset>(((random & 0xffff) * blur + (random >> 48) * blur) >> 16);
+}
+
+// If a part of the answer was held for less than the request would have been, whatever follows from it came
+// that much sooner. So the swap gets the highest score that any such shift could give it. Only a part that
+// passed within the law's reach can matter.
+Flip FlipOf(const Swap& swap, Offset tick, const PairTester& tester, const Stream& requests,
+            const Stream& calls) {
+  Flip flip{.at = AnchorOf(swap, tick), .ready = swap.at, .coin = swap.coin};
+  if (swap.coin.marked || swap.unheld_after_us == 0 ||
+      std::cmp_greater(swap.unheld_after_us, tester.law().end() + swap.coin.hold_us + kWorstFit)) {
+    return flip;
+  }
+  const Offset shortfall = swap.coin.hold_us - swap.coin.held_us;
+  double highest = tester.Score(requests, flip, calls, pb::WHOLE);
+  Flip shifted = flip;
+  for (Offset shift = 0; shift < shortfall; shift += kShiftStep) {
+    shifted.at -= std::min(kShiftStep, shortfall - shift);
+    if (const double score = tester.Score(requests, shifted, calls, pb::WHOLE); score > highest)
+      std::tie(highest, flip) = std::pair(score, shifted);
+  }
+  return flip;
+}
+
+// One turn's requests in a span.
+struct Requests {
+  Stream stream;
+  std::vector<Swap> trials;
+};
+
+}  // namespace
+
+void InstanceTests::Update(const HostSpan& span, std::span<const Swap> swaps, const Calls& calls,
+                           absl::FunctionRef<bool(ServiceId)> wanted) {
+  absl::erase_if(open_, [&](const auto& entry) { return !wanted(entry.first); });
+  for (const auto& [callee, stream] : calls) {
+    if (wanted(callee)) open_.try_emplace(callee);
+  }
+  size_t connections = 0;
+  for (const Channel& channel : span.channels) {
+    if (!channel.inbound || channel.service != service_) continue;
+    for (const Channel::Peer& peer : channel.peers) {
+      connections += peer.requests - peer.extra_turns;
+      clients_[peer.host] = span.span;
+    }
+  }
+  for (const OtherTraffic& other : span.other) {
+    if (other.inbound && other.service == service_) clients_[other.peer] = span.span;
+  }
+  absl::erase_if(clients_,
+                 [&](const auto& entry) { return entry.second < span.span - kMemory / kSpanLength; });
+  for (double& count : reported_) count -= count * kSpanLength / kMemory;
+  for (const Swap& swap : swaps) ++reported_[swap.turn];
+  ChooseFirstTurn();
+  sampling_.Add(std::ranges::count_if(swaps, [&](const Swap& swap) { return swap.turn >= first_turn_; }),
+                connections);
+}
+
+void InstanceTests::ChooseFirstTurn() {
+  std::array<double, kTurns> promise{};
+  for (const auto& [callee, test] : open_) {
+    for (size_t turn = 0; turn < kTurns; ++turn) {
+      if (IsWorthBets(test.testers[turn])) promise[turn] += test.testers[turn]->promise();
+    }
+  }
+  const auto gives_way = [&](size_t turn) {
+    return reported_[turn + 1] > kMostlyFollows * reported_[turn] &&
+           promise[turn + 1] >= kTellsAsMuch * promise[turn];
+  };
+  for (first_turn_ = 0; first_turn_ < Swap::kLastTurn && gives_way(first_turn_);) ++first_turn_;
+}
+
+void InstanceTests::Run(std::span<const Swap> swaps, const Calls& calls, Offset tick,
+                        pb::HostReport& report) {
+  std::array<Requests, kTurns> turns;
+  turns.fill({{.key = KeyOf(service_, true), .until = kWholeSpan, .lead = LeadOf(tick)}});
+  for (const Swap& swap : swaps) {
+    if (!swap.coin.flipped()) {
+      turns[swap.turn].stream.inputs.push_back(AnchorOf(swap, tick));
+    } else if (AnchorOf(swap, tick) >= swap.coin.hold_us) {  // so that no shift takes it out of the span
+      turns[swap.turn].trials.push_back(swap);
+    }
+  }
+  for (Requests& requests : turns) std::ranges::sort(requests.stream.inputs);
+  size_t messages = swaps.size();
+  for (const auto& [callee, stream] : calls) messages += stream.outputs.size();
+  const size_t work = LearningWork(messages, open_.size());
+  for (auto& [callee, test] : open_) {
+    test.age += kSpanLength;
+    const auto found = calls.find(callee);
+    const Stream* const output = found == calls.end() ? nullptr : &found->second;
+    for (size_t turn = 0; turn < kTurns; ++turn) {
+      auto& [requests, trials] = turns[turn];
+      std::unique_ptr<PairTester>& tester = test.testers[turn];
+      if (output != nullptr && IsWorthBets(tester) && !trials.empty()) {
+        requests.flips.clear();
+        for (const Swap& swap : trials)
+          requests.flips.push_back(FlipOf(swap, tick, *tester, requests, *output));
+        const ClaimKey claim = ClaimOf(service_, ClaimKind::kDrives, callee);
+        if (auto* evidence =
+                AddEvidence(claim, requests.key, output->key, tester->Bet(requests, *output), report))
+          DescribeTest(requests, *output, std::max(tester->law().likeliest() - requests.lead, 1), *evidence);
+      }
+      if (requests.inputs.empty()) continue;
+      if (tester == nullptr) tester = std::make_unique<PairTester>();
+      tester->Learn(requests, output, work);
+    }
+  }
+}
+
+// With a fair coin a hold tells a quarter of what a rare mark does, and at most the coin's one bit.
+double InstanceTests::Information(const Test& test) const {
+  constexpr double kMostOfCoin = 0.5;
+  double sum = 0;
+  for (size_t turn = first_turn_; turn < kTurns; ++turn) {
+    if (IsWorthBets(test.testers[turn]))
+      sum += reported_[turn] * std::min(test.testers[turn]->Information(kLongHold) / 4, kMostOfCoin);
+  }
+  return sum / std::accumulate(reported_.begin() + first_turn_, reported_.end(), 1.0);
+}
+
+// The market says how many holds the tests are worth. Requests are reported even if that is none.
+void InstanceTests::AddWish(pb::Wishes& wishes) const {
+  if (open_.empty() || clients_.empty()) return;
+  Demand demand{.input = KeyOf(service_, true), .per_s = sampling_.per_s()};
+  for (const auto& [callee, test] : open_) {
+    const double information = Information(test);
+    if (information * kMostHoldsPerSecond * (kFirstPatience + test.age) / kSecond < kNatsOfProof) continue;
+    demand.needs.push_back({.claim = ClaimOf(service_, ClaimKind::kCalls, callee),
+                            .long_information = information,
+                            .age = test.age});
+  }
+  pb::Wishes bids;
+  AddWishes(service_, {&demand, 1}, bids);
+  const pb::TrialRule& bid = bids.list().empty() ? pb::TrialRule::default_instance() : bids.list(0).rule();
+  pb::Wish& wish = *wishes.add_list();
+  wish.set_kind(pb::Wish::SWAPS);
+  wish.set_caller(service_);
+  wish.set_service(service_);
+  for (const auto& [client, last_seen] : clients_) {
+    if (client != kNoHost) wish.add_servers(client);
+  }
+  pb::TrialRule& rule = *wish.mutable_rule();
+  rule.set_share(sampling_.share());
+  const double chance =
+      std::min(static_cast<double>(bid.share()) * bid.odds(),
+               kMostHoldsPerSecond / std::max(demand.per_s, 1.0) * kTrialChanceScale * kTrialChanceScale);
+  rule.set_odds(std::min<double>(chance / rule.share(), kTrialMaxOdds));
+  rule.set_longest_hold_us(kLongHold);
+  rule.set_budget_ppm(bid.budget_ppm());
+  rule.set_first_turn(first_turn_);
+}
+
+}  // namespace ripplemap
