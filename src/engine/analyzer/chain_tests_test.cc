@@ -304,7 +304,28 @@ TEST_F(Chains, AnAnswerThatKeepsStepWithAUnixServerIsExposedByHoldsBehindIt) {
   Run([&] { Serve({.answered = 11'200, .calls = {AskSide(Due(1000, kReleased))}}); }, 200);
   EXPECT_TRUE(Depends(kSide, kStore));
   EXPECT_FALSE(Depends(kFront, kSide));
+  EXPECT_LT(steps_[kFront].Nearest(kSide).value().statistic(), 0)
+      << "its marks must lose, and not go missing";
   EXPECT_FALSE(Depends(kFront, kStore));
+}
+
+// side waits for store only in the requests that don't come from front.
+TEST_F(Chains, AMarkThatLosesBehindAUnixSocketCountsAgainstTheChain) {
+  Run(
+      [&] {
+        const Call below = Due(1000, kLinked);
+        const bool of_front = Happens(0.1);
+        const Offset answered = of_front ? 1200 : below.replied + 200;
+        const Call call{
+            .callee = kSide,
+            .replied = answered,
+            .reply =
+                Serve({.service = kSide, .answered = answered, .calls = {below}, .carrier = Carrier::kUnix}),
+            .carrier = Carrier::kUnix};
+        if (of_front) Serve({.answered = answered + 200, .calls = {call}});
+      },
+      100);
+  EXPECT_LT(steps_[kFront].Nearest(kStore).value().statistic(), 0);
 }
 
 TEST_F(Chains, AWayIsRelayedOnlyToTheClientThatGotItsAnswer) {

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "engine/core/insert_once.h"
+#include "engine/depends/way.h"
 
 namespace ripplemap {
 namespace {
@@ -54,16 +55,18 @@ class LinkedCalls::Join {
     for (const CallTrace& row : span_.traces) {
       if (IsFollowed(row.owner) && row.answered != CallTrace::kNever) rows.push_back(&row);
     }
-    // A request that is served over a Unix socket is answered before its client's is, and so judged first.
     const auto request_of = [](const CallTrace* row) {
       return std::tuple(row->answered, row->owner, row->request, row->answer);
     };
     std::ranges::stable_sort(rows, {},
                              [&](const CallTrace* row) { return std::pair(request_of(row), row->called); });
+    std::vector<Rows> requests;
     for (auto first = rows.begin(), end = first; first != rows.end(); first = end) {
       while (end != rows.end() && request_of(*end) == request_of(*first)) ++end;
-      AddRequest({first, end});
+      by_answer_[{(*first)->request, (*first)->answer}] = requests.size();
+      requests.emplace_back(first, end);
     }
+    for (size_t i = 0; i < requests.size(); ++i) AddAfterServers(requests, i, Way::kMostSteps);
     for (const LinkedCall& call : judged_) Learn(call);
     for (const auto& [pair, counts] : counts_) {
       Link& link = host_.links_.at(pair);
@@ -77,6 +80,18 @@ class LinkedCalls::Join {
   }
 
  private:
+  using Rows = std::span<const CallTrace* const>;  // of one request
+
+  // An answer's coin must be known before its client is judged, even if that client has not waited for it.
+  void AddAfterServers(std::span<Rows> requests, size_t place, size_t depth) {
+    const Rows rows = std::exchange(requests[place], {});
+    for (const CallTrace* row : rows) {
+      const auto served = by_answer_.find({row->call, row->reply});
+      if (served != by_answer_.end() && depth > 0) AddAfterServers(requests, served->second, depth - 1);
+    }
+    if (!rows.empty()) AddRequest(rows);
+  }
+
   // The first of the owner's services, if the catalog vouches for all of them.
   ServiceId ProcessOf(uint32_t owner) const {
     if (owner >= span_.owners.size()) return kNoService;
@@ -197,7 +212,7 @@ class LinkedCalls::Join {
     counts.overtaken += call.row.witness == Witness::kIgnored && call.row.called < call.row.answered ? 1 : 0;
   }
 
-  void AddRequest(std::span<const CallTrace* const> rows) {
+  void AddRequest(Rows rows) {
     const CallTrace& any = *rows.front();
     const ServiceId process = ProcessOf(any.owner);
     if (any.request == Carrier::kDelivery) ++host_.work_[process];
@@ -247,8 +262,9 @@ class LinkedCalls::Join {
   absl::flat_hash_map<uint32_t, Place> replies_;
   absl::flat_hash_map<uint32_t, Place> answers_;
   absl::flat_hash_map<std::pair<ServiceId, uint32_t>, Coin> coins_;
-  absl::flat_hash_set<ServiceId> thinned_;   // servers of datagrams, some of which are not in the records
-  absl::flat_hash_set<uint32_t> continued_;  // answers that another message follows
+  absl::flat_hash_set<ServiceId> thinned_;       // servers of datagrams, some of which are not in the records
+  absl::flat_hash_set<uint32_t> continued_;      // answers that another message follows
+  absl::flat_hash_map<Name, size_t> by_answer_;  // places of requests
   absl::flat_hash_map<Name, HandedCoin> handed_;
   Habit unnamed_;  // of calls to no service, which never has a margin
   std::map<Pair, LinkCounts> counts_;

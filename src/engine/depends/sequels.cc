@@ -18,7 +18,8 @@ constexpr Offset kHastenedUs = 1000 + kErrorUs;
 constexpr uint32_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
 constexpr float kNoHold = INFINITY;
 
-Offset DueOf(const LinkedCall& call) { return call.row.replied - call.coin.held_us; }
+// A mark that lost below has not delayed the reply. This is for a call that is yet to be judged.
+Offset DueOf(const LinkedCall& call) { return call.row.replied - (call.went_on ? 0 : call.coin.held_us); }
 
 // The pieces of one reply are all held together.
 bool IsPieceOf(const LinkedCall& other, const LinkedCall& call) {
@@ -66,10 +67,12 @@ bool WentOn(const LinkedCall& call, std::span<const LinkedCall> calls) {
 
 void Bet(LinkedCall& call, std::span<const LinkedCall> calls) {
   const CallKind& kind = call.habit->kind(call.kind);
-  call.went_on = call.coin.marked && (call.went_on || WentOn(call, calls));
+  // A mark that lost below must not stop its way here, or that loss would go uncounted.
+  const bool stops = call.coin.marked && !call.went_on && WentOn(call, calls);
+  call.went_on |= stops;
   const bool prompt = call.hold_needed <= kUsualHoldUs;
   call.traced = call.linked() && call.habit->IsLinked() && kind.IsLinked();
-  call.passes = !call.went_on && (prompt || call.traced) && kind.HasMargin(kUsualHoldUs);
+  call.passes = !stops && (prompt || call.traced) && kind.HasMargin(kUsualHoldUs);
   call.wants_marks |= !call.went_on && prompt && !call.passes && kind.IsUndecided();
   if (!call.coin.flipped() || !kind.HasMargin(call.coin.hold_us)) return;
   const bool looks_unheld =
