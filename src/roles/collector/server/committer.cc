@@ -9,8 +9,6 @@
 namespace ripplemap {
 namespace {
 
-// A sync costs CPU time whatever its size, so they start at least this far apart.
-constexpr std::chrono::milliseconds kCommitInterval(15);
 constexpr Micros kStalledAfter = 3 * kSecond;
 // A commit takes jobs until it is this long, so that a backlog on a disk that works never looks like a stall.
 constexpr size_t kCommitBytes = 32 << 20;
@@ -71,12 +69,10 @@ void Committer::Run(const std::stop_token& stop) {
       jobs.push_back(std::move(jobs_.front()));
     }
     lock.unlock();
-    const auto next = std::chrono::steady_clock::now() + kCommitInterval;
     committing_since_ = clock_.Steady();
     Commit(jobs);
     durations_.Observe(static_cast<double>(Busy()) / kSecond);
     committing_since_ = kNever;
-    std::this_thread::sleep_until(next);
   }
 }
 

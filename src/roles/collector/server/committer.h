@@ -27,8 +27,8 @@ inline constexpr const char* kDiskStalled = "the disk is stalled";
 Batches CheckAll(google::protobuf::RepeatedPtrField<std::string>& batches);
 size_t BytesOf(const Batches& batches);
 
-// Group commit: one thread stores what has been submitted since its last sync. When there is nothing, it
-// probes the disk. Thread-safe.
+// Group commit: as soon as the disk is free, one thread stores what has been submitted since its last sync.
+// When there is nothing, it probes the disk. Thread-safe.
 class Committer {
  public:
   // Until when a batch that arrives now must keep its segment, as ReprieveFor says.
