@@ -103,7 +103,8 @@ size_t FinishRun(const RunJudge& judge, uint64_t run, SpanId last) {
   Shelf shelf(judge.store);
   for (const IntakeBatch& batch : batches) {
     const std::string rows = batch.index == 0 ? "" : judge.store.Read(batch).value_or("");
-    if (!rows.empty()) shelf.Put(batch, ReadFlowRowsHead(rows), nullptr);
+    shelf.Put(batch, SplitFlowRows(rows),
+              std::make_shared<const std::string>(EncodeIntakeBatch(batch, rows)));
   }
   const size_t flows = shelf.flows();
   if (const std::optional<SpanId> first = shelf.FirstDue()) {

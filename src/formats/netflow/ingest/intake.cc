@@ -10,6 +10,8 @@ namespace ripplemap::netflow {
 namespace {
 
 constexpr size_t kBatchBytes = kMaxBatchBytes / 4;
+// Shorter parts share a batch, since its name and checksums take about 100 bytes for the whole retention.
+constexpr size_t kSharedBytes = 4096;
 
 }  // namespace
 
@@ -51,7 +53,7 @@ void Intake::Add(size_t exporter, const Flow& flow, Micros now) {
   const SpanId due = std::max(SpanOf(earliest) + source.delay() / kSpanLength, SpanOf(now));
   FlowRowWriter& rows = rows_[due];
   rows.Add(exporter, now, flow);
-  if (rows.bytes() >= kBatchBytes) SendRows(due, rows, now);
+  if (rows.bytes() >= kBatchBytes) SendRows(std::array{rows.Take(due)}, now);
 }
 
 // No flow goes into a piece of a span before its arrival.
@@ -80,17 +82,27 @@ std::shared_ptr<const std::string> Intake::Send(std::string content, bool last) 
   return batch;
 }
 
-void Intake::SendRows(SpanId due, FlowRowWriter& rows, Micros now) {
+void Intake::SendRows(std::span<const std::string> parts, Micros now) {
+  if (parts.empty()) return;
   OpenPiece(now);
   const IntakeBatch batch = next_;
-  const FlowRowsHead head = {due, rows.flows()};
-  shelf_.Put(batch, head, Send(rows.Take(due)));
+  shelf_.Put(batch, parts, Send(JoinFlowRows(parts)));
 }
 
 void Intake::Advance(Micros now) {
   OpenPiece(now);
   std::erase_if(rows_, [](const auto& entry) { return entry.second.flows() == 0; });
-  for (auto& [due, rows] : rows_) SendRows(due, rows, now);
+  std::vector<std::string> shared;
+  size_t shared_bytes = 0;
+  for (auto& [due, rows] : rows_) {
+    if (rows.bytes() >= kSharedBytes) {
+      SendRows(std::array{rows.Take(due)}, now);
+    } else if ((shared_bytes += shared.emplace_back(rows.Take(due)).size()) >= kSharedBytes) {
+      SendRows(std::exchange(shared, {}), now);
+      shared_bytes = 0;
+    }
+  }
+  SendRows(shared, now);
   const bool maintains = std::abs(now - maintained_at_) >= kSecond;
   if (maintains) maintained_at_ = now;
   for (Exporter& exporter : exporters_) {

@@ -3,7 +3,8 @@
 //
 // One run of one collector writes a piece of kIntakeHost in each span, for the flows that arrived in it. The
 // first batch of a piece is an IntakeNote, the last is its empty seal, and those between hold flow rows.
-// The flows of one batch are all due in one span, so each batch is read once, when its flows' turn has come.
+// The flows of a large batch are all due in one span, so it is read once, when their turn has come. A small
+// batch has a part for each span in which some of its flows are due.
 // Nothing here needs the catalog, the collector's own disk or the thread that judges.
 #pragma once
 
@@ -54,7 +55,7 @@ class Intake {
  private:
   void OpenPiece(Micros now);
   std::shared_ptr<const std::string> Send(std::string content, bool last = false);
-  void SendRows(SpanId due, FlowRowWriter& rows, Micros now);
+  void SendRows(std::span<const std::string> parts, Micros now);
 
   std::deque<Exporter>& exporters_;
   Shelf& shelf_;

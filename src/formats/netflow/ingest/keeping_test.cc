@@ -49,6 +49,18 @@ class Keeping : public Assembly {
   }
 };
 
+TEST_F(Keeping, AFewFlowsThatAreDueInManySpansShareOneBatch) {
+  Start(true, /*delay_seconds=*/90);
+  RunUntil(kT + 76 * kSecond);
+  const size_t batches = store_.batches.size();
+  for (int span = 0; span < 15; ++span)
+    Send(0, {{.start = kT + SpanStart(span) + kSecond, .client_port = 7}});
+  Advance();
+  EXPECT_EQ(store_.batches.size(), batches + 1);
+  RunUntil(kT + 4 * kMinute);
+  EXPECT_EQ(StoredFrom(7), 15);
+}
+
 TEST_F(Keeping, MemoryDoesNotGrowWithWhatWaits) {
   Start(true, /*delay_seconds=*/90);
   RunUntil(kT - kSecond);

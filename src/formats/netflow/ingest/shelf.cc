@@ -1,16 +1,32 @@
 #include "formats/netflow/ingest/shelf.h"
 
 #include "formats/records/codec.h"
+#include "proto/intake.pb.h"
 
 namespace ripplemap::netflow {
 
-void Shelf::Put(const IntakeBatch& batch, FlowRowsHead head,
+std::string JoinFlowRows(std::span<const std::string> parts) {
+  pb::IntakeRows rows;
+  rows.mutable_parts()->Assign(parts.begin(), parts.end());
+  return rows.SerializeAsString();
+}
+
+std::vector<std::string> SplitFlowRows(const std::string& content) {
+  pb::IntakeRows rows;
+  if (!rows.ParseFromString(content)) throw Error("stored flows have an unknown format");
+  return {std::move_iterator(rows.mutable_parts()->begin()), std::move_iterator(rows.mutable_parts()->end())};
+}
+
+void Shelf::Put(const IntakeBatch& batch, std::span<const std::string> parts,
                 const std::shared_ptr<const std::string>& bytes) {
   const absl::MutexLock lock(&mutex_);
-  const bool keeps = bytes && kept_bytes_ + bytes->size() <= max_kept_bytes_;
-  entries_.emplace(head.due, Entry{batch, head.flows, bytes, keeps ? bytes : nullptr});
-  if (keeps) kept_bytes_ += bytes->size();
-  flows_ += head.flows;
+  for (size_t part = 0; part < parts.size(); ++part) {
+    const FlowRowsHead head = ReadFlowRowsHead(parts[part]);
+    const bool keeps = part + 1 == parts.size() && kept_bytes_ + bytes->size() <= max_kept_bytes_;
+    entries_.emplace(head.due, Entry{batch, part, head.flows, bytes, keeps ? bytes : nullptr});
+    if (keeps) kept_bytes_ += bytes->size();
+    flows_ += head.flows;
+  }
 }
 
 std::optional<Shelf::Taken> Shelf::Take(SpanId span) {
@@ -20,7 +36,10 @@ std::optional<Shelf::Taken> Shelf::Take(SpanId span) {
   finding.Release();
   const Entry& entry = first->second;
   const std::shared_ptr<const std::string> bytes = entry.bytes.lock();
-  Taken taken = {entry.flows, bytes ? TakeApartBatch(*bytes).notes : store_.Read(entry.batch)};
+  std::vector<std::string> parts =
+      SplitFlowRows(bytes ? TakeApartBatch(*bytes).notes : store_.Read(entry.batch).value_or(""));
+  Taken taken = {.flows = entry.flows};
+  if (entry.part < parts.size()) taken.rows = std::move(parts[entry.part]);
   const absl::MutexLock lock(&mutex_);
   if (entry.kept) kept_bytes_ -= entry.kept->size();
   flows_ -= entry.flows;

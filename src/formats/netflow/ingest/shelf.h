@@ -35,6 +35,10 @@ class IntakeStore {
   virtual std::optional<std::string> Read(const IntakeBatch& batch) = 0;
 };
 
+// The content of a batch of flow rows, and back. The second throws Error if it is none.
+std::string JoinFlowRows(std::span<const std::string> parts);
+std::vector<std::string> SplitFlowRows(const std::string& content);
+
 // The batches of flows that wait for their turn to be judged. It keeps their bytes only up to a limit, and
 // reads the others back from the site, so a long delay costs no memory. One thread may put while another
 // takes.
@@ -52,10 +56,12 @@ class Shelf {
   explicit Shelf(IntakeStore& store, size_t max_kept_bytes = kMaxKeptBytes)
       : store_(store), max_kept_bytes_(max_kept_bytes) {}
 
-  // `bytes` are the whole batch, or null. Whoever stores them must hold on to them until a disk has them.
-  void Put(const IntakeBatch& batch, FlowRowsHead head, const std::shared_ptr<const std::string>& bytes);
-  // The first batch that is due in `span` or earlier. Those that are due together come in the order in which
-  // they were put. If it throws Error, the batch stays.
+  // `bytes` are the whole batch, with those `parts`. Whoever stores them must hold on to them until a disk
+  // has them.
+  void Put(const IntakeBatch& batch, std::span<const std::string> parts,
+           const std::shared_ptr<const std::string>& bytes);
+  // The first part that is due in `span` or earlier. Those that are due together come in the order in which
+  // they were put. If it throws Error, the part stays.
   std::optional<Taken> Take(SpanId span);
 
   std::optional<SpanId> FirstDue() const;
@@ -65,9 +71,10 @@ class Shelf {
  private:
   struct Entry {
     IntakeBatch batch;
+    size_t part = 0;
     size_t flows = 0;
     std::weak_ptr<const std::string> bytes;
-    std::shared_ptr<const std::string> kept;
+    std::shared_ptr<const std::string> kept;  // by the batch's last part
   };
 
   IntakeStore& store_;

@@ -70,8 +70,9 @@ class Exporting : public testing::Test {
         std::erase_if(piece.holders, [&](const auto& entry) {
           return entry.first == 0 || !std::ranges::includes(entry.second, positions);
         });
-        for (const Batch& batch : client_.ReadPiece(piece))
-          flows += batch.notes.empty() ? 0 : ReadFlowRowsHead(batch.notes).flows;
+        for (const Batch& batch : client_.ReadPiece(piece)) {
+          for (const std::string& part : SplitFlowRows(batch.notes)) flows += ReadFlowRowsHead(part).flows;
+        }
       }
     }
     return flows;
