@@ -9,6 +9,16 @@ namespace ripplemesh::bench {
 using namespace ripplemap;
 using Json = nlohmann::ordered_json;
 
+namespace {
+
+double CpuSeconds(const std::map<std::string, Testbed::Usage>& usages) {
+  double seconds = 0;
+  for (const auto& [role, usage] : usages) seconds += usage.cpu_seconds;
+  return seconds;
+}
+
+}  // namespace
+
 void ClusterWatch::Durations::Follow(std::map<std::string, double>& metrics) {
   const double added = metrics[metric + "_count"] - count;
   if (added <= 0) return;
@@ -31,7 +41,8 @@ ClusterWatch::ClusterWatch(Testbed& testbed)
     : testbed_(testbed),
       start_(SystemClock().Steady()),
       before_(testbed.UsageByRole()),
-      nodes_before_(testbed.UsageByNode()) {}
+      nodes_before_(testbed.UsageByNode()),
+      cpu_seconds_{{start_, CpuSeconds(before_)}} {}
 
 void ClusterWatch::Look() {
   std::map<std::string, double> metrics = testbed_.MetricsOf("controller");
@@ -39,6 +50,7 @@ void ClusterWatch::Look() {
   publishing_.Follow(metrics);
   report_delays_.Follow(metrics);
   state_bytes_ = std::max(state_bytes_, metrics["ripplemap_state_bytes"]);
+  cpu_seconds_[SystemClock().Steady()] = CpuSeconds(testbed_.UsageByRole());
 }
 
 Json ClusterWatch::Figures() {
@@ -61,6 +73,9 @@ Json ClusterWatch::Figures() {
     figures["each_controller"].push_back({{"cores", cores}, {"peak_mib", usage.peak_mib}});
   }
   figures["cores"] = all.cpu_seconds / seconds;
+  const auto& [end, used_by_end] = *cpu_seconds_.rbegin();
+  const auto& [begin, used_by_begin] = *std::prev(cpu_seconds_.upper_bound(std::max(start_, end - kMinute)));
+  figures["cores_at_end"] = (used_by_end - used_by_begin) * kSecond / static_cast<double>(end - begin);
   figures["peak_mib"] = all.peak_mib;
   return figures;
 }

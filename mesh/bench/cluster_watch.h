@@ -39,6 +39,7 @@ class ClusterWatch {
   Durations publishing_{"ripplemap_publish_seconds"};
   Durations report_delays_{"ripplemap_report_delay_seconds"};
   double state_bytes_ = 0;
+  std::map<ripplemap::Micros, double> cpu_seconds_;  // of all roles so far, by the time of each look
 };
 
 }  // namespace ripplemesh::bench

@@ -9,6 +9,7 @@
 
 #include "formats/records/piece_writer.h"
 #include "formats/records/seal_time.h"
+#include "formats/records/thinned.h"
 #include "plumbing/base/error.h"
 #include "proto/analysis.pb.h"
 
@@ -50,6 +51,11 @@ SpanFeed Count(const Batch& host) {
   return counts;
 }
 
+size_t ThinnedSize(std::string_view batch) {
+  const std::optional<std::string> thinned = ThinBatch(batch);
+  return thinned ? thinned->size() : batch.size();
+}
+
 // As an agent does, it sends connections when a batch is full, and channels with the seal. Full batches are
 // put off by as long as the seal is, so that one span's sending is over when the next one's begins.
 std::vector<SpanFeed::Part> CutIntoBatches(HostId host, Batch whole) {
@@ -62,7 +68,8 @@ std::vector<SpanFeed::Part> CutIntoBatches(HostId host, Batch whole) {
                      .index = static_cast<uint32_t>(parts.size()),
                      .sensor = whole.header.sensor,
                      .records = TakeApartBatch(bytes),
-                     .bytes = bytes.size()});
+                     .bytes = bytes.size(),
+                     .thinned_bytes = ThinnedSize(bytes)});
   };
   PieceWriter writer(whole.header.piece, Source::kAgent, send, whole.header.sensor);
   if (whole.flows.size() > kMaxBatchRecords) std::ranges::sort(whole.flows, {}, &FlowRecord::start);
@@ -123,6 +130,7 @@ SpanFeed EncodeFeed(std::vector<Batch> hosts) {
     for (const SpanFeed::Part& part : host.parts) {
       feed.records += part.records.counts.records();
       feed.bytes += part.bytes;
+      feed.thinned_bytes += part.thinned_bytes;
     }
     feed.trials += host.trials;
     feed.connections += host.connections;
@@ -156,6 +164,7 @@ SpanFeed ReadFeed(std::istream& file, size_t hosts) {
     const Batch batch = DecodeBatch(bytes);
     part.sensor = batch.header.sensor;
     part.records = TakeApartBatch(bytes);
+    feed.thinned_bytes += part.thinned_bytes = ThinnedSize(bytes);
     feed.digests.at(part.host) += Digest(batch);
   }
   return feed;

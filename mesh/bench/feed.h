@@ -21,6 +21,7 @@ struct SpanFeed {
     ripplemap::Sensor sensor = ripplemap::Sensor::kOwners;
     ripplemap::EncodedRecords records;
     size_t bytes = 0;
+    size_t thinned_bytes = 0;
   };
   std::vector<Part> parts;        // in the order in which they are due
   std::vector<uint64_t> digests;  // by host
@@ -30,6 +31,7 @@ struct SpanFeed {
   uint64_t connections = 0;
   uint64_t requests = 0;
   uint64_t bytes = 0;
+  uint64_t thinned_bytes = 0;  // what is left of them once their messages have expired
 };
 
 // One sum over the batch's records, whatever their order, however they were cut into batches, and whichever

@@ -91,9 +91,11 @@ std::deque<SpanFeed> Prepare(Traffic& traffic, const PipelineOptions& options) {
   return feeds;
 }
 
-// For both copies.
-double TerabytesADay(double bytes_in_span) {
-  return 2 * bytes_in_span * Seconds(kDay) / Seconds(kSpanLength) / 1e12;
+// What both copies of a day of such spans take on disk. A log is thinned 15 minutes after its minute's end.
+double TerabytesADay(const SpanFeed& feed) {
+  constexpr SpanId kWholeSpans = SpanOf(16 * kMinute);
+  return 2e-12 *
+         static_cast<double>(feed.bytes * kWholeSpans + feed.thinned_bytes * (SpanOf(kDay) - kWholeSpans));
 }
 
 class PipelineRun {
@@ -117,8 +119,9 @@ class PipelineRun {
                    {"requests_per_s", requests_ / (Seconds(SpanStart(Spans()) + late_))},
                    {"connections_per_s", connections_ / (Seconds(SpanStart(Spans()) + late_))},
                    {"trials_per_record", static_cast<double>(trials_) / tally.records},
-                   {"terabytes_a_day", TerabytesADay(static_cast<double>(bytes_) / Spans())},
-                   {"terabytes_a_day_at_end", TerabytesADay(last_bytes_)},
+                   {"terabytes_a_day", terabytes_ / Spans()},
+                   {"terabytes_a_day_at_end", last_terabytes_},
+                   {"megabytes_per_s", bytes_ / 1e6 / Seconds(SpanStart(Spans()))},
                    {"ack_p50_ms", tally.Milliseconds(0.5)},
                    {"ack_p99_ms", tally.Milliseconds(0.99)},
                    {"ack_max_ms", tally.Milliseconds(1)},
@@ -195,7 +198,8 @@ class PipelineRun {
       late_ = std::max(late_, Overdue(due));
       agents_.SendPaced(feed, first + i, due + late_, kSpanLength);
       trials_ += feed.trials;
-      bytes_ += last_bytes_ = feed.bytes;
+      bytes_ += feed.bytes;
+      terabytes_ += last_terabytes_ = TerabytesADay(feed);
       requests_ += feed.requests;
       connections_ += feed.connections;
       feed = next.get();
@@ -233,7 +237,8 @@ class PipelineRun {
   int most_experiments_ = 0;
   uint64_t trials_ = 0;
   uint64_t bytes_ = 0;
-  uint64_t last_bytes_ = 0;
+  double terabytes_ = 0;
+  double last_terabytes_ = 0;
   uint64_t requests_ = 0;
   uint64_t connections_ = 0;
   Micros late_ = 0;  // how far a slow simulation has put off the sending

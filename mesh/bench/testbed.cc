@@ -11,6 +11,7 @@
 #include "formats/catalog_file/catalog_file.h"
 #include "plumbing/base/endpoint.h"
 #include "plumbing/config/config.h"
+#include "plumbing/config/yaml.h"
 #include "plumbing/metrics/scrape.h"
 #include "questions/client/control_client.h"
 #include "roles/cluster/layout.h"
@@ -81,6 +82,13 @@ void WriteClusterForSimulatedAgents(const pb::Cluster& layout, const pb::Catalog
   for (const pb::Cluster::Node& node : cluster.nodes()) {
     if (node.role() == "controller")
       WriteFile(LoadConfig(NodeConfigFile(folder, node.name())).controller().catalog(), text);
+    if (node.role() != "collector") continue;
+    // Every message is read back, however long the run is.
+    const std::filesystem::path file = NodeConfigFile(folder, node.name());
+    pb::Config config;
+    ParseYaml(ReadFile(file), file, config);
+    config.mutable_collector()->set_message_retention_minutes(kDay / kMinute);
+    WriteFile(file, ToYaml(config));
   }
 }
 

@@ -10,6 +10,7 @@
 #include "formats/mapfile/map_json.h"
 #include "formats/records/codec.h"
 #include "formats/records/resolve.h"
+#include "formats/records/thinned.h"
 #include "mesh/cli/link_funnel.h"
 #include "plumbing/base/command_line.h"
 #include "plumbing/base/file.h"
@@ -41,8 +42,9 @@ Records ReadLogs(const std::filesystem::path& folder) {
       const size_t length = ripplemap::BatchLength(rest);
       if (length == 0 || length > rest.size()) break;
       const ripplemap::BatchHeader header = ripplemap::CheckHead(rest).header;
-      records[header.piece.span][header.piece.host][{header.piece.boot, header.index}] =
-          rest.substr(0, length);
+      std::string& known = records[header.piece.span][header.piece.host][{header.piece.boot, header.index}];
+      if (known.empty() || ripplemap::IsThinned(ripplemap::DecodeBatch(known)))
+        known = rest.substr(0, length);
       rest.remove_prefix(length);
     }
   }
@@ -72,6 +74,7 @@ void Replay(const ReplayOptions& options) {
   std::vector<ripplemap::pb::Briefing> briefings(analyzers.size());
   ripplemap::SavedMap last;
   LinkFunnel funnel;
+  size_t thinned = 0;
   for (const auto& [span, hosts] : records) {
     std::vector<ripplemap::HostSpan> complete;
     ripplemap::TrialsByHost reply_trials;
@@ -79,6 +82,10 @@ void Replay(const ReplayOptions& options) {
       const ripplemap::HostId host = catalog->FindHost(name);
       const std::vector<Batch> batches = Decode(encoded);
       if (host == ripplemap::kNoHost || batches.empty()) continue;
+      if (std::ranges::any_of(batches, ripplemap::IsThinned)) {
+        ++thinned;
+        continue;
+      }
       complete.push_back(ResolveHostSpan(*catalog, host, span, batches));
       for (const Batch& batch : batches)
         ResolveReplies(*catalog, host, span, batch.header.sensor, batch.replies, reply_trials);
@@ -100,6 +107,10 @@ void Replay(const ReplayOptions& options) {
                  test.to(), test.outcome(), test.gain().estimate(), test.gain().low(),
                  test.gain().has_high() ? test.gain().high() : INFINITY);
     }
+  }
+  if (thinned > 0) {
+    fmt::print(stderr, "{} hosts' spans were left out, as collector.message_retention_minutes had passed\n",
+               thinned);
   }
   if (options.links) fmt::print("{}", funnel.Table());
   if (!options.out.empty()) ripplemap::WriteFileDurably(options.out, ripplemap::ToJson(last));

@@ -71,6 +71,7 @@ void SetRetention(const Deployment& deployment, const fs::path& cluster, uint32_
     const fs::path file = ripplemap::NodeConfigFile(cluster, node.name);
     ripplemap::pb::Config config = ripplemap::LoadConfig(file);
     config.mutable_collector()->set_retention_minutes(minutes);
+    config.mutable_collector()->set_message_retention_minutes(minutes);  // they are read back too
     ripplemap::WriteFile(file, ripplemap::ToYaml(config));
   }
 }

@@ -9,6 +9,7 @@
 
 #include "clients/collector/fleet.h"
 #include "formats/records/codec.h"
+#include "formats/records/thinned.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
 
@@ -142,6 +143,8 @@ HostSpan SiteClient::ReadHostSpan(const Listing& listing, const Catalog& catalog
   const HostSpanCopies& copies = listing.host_spans.at({span, name});
   std::vector<Batch> batches;
   ReadInto(*fleet_, *copies.flows(), DecodeForAnalysis, batches);
+  if (std::ranges::any_of(batches, IsThinned))
+    throw MessagesExpired("the messages of span {} of {} have expired", span, name);
   return ResolveHostSpan(catalog, host, span, batches);
 }
 

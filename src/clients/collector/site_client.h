@@ -57,7 +57,8 @@ class SiteClient {
   Listing ListChanges(Micros within);
 
   // The host's complete records, resolved against the catalog, without servers' reply trials. Throws Error
-  // if the listing doesn't show the span complete, or if no copy of some batch can be read now.
+  // if the listing doesn't show the span complete, or if no copy of some batch can be read now. That is
+  // MessagesExpired if they are thinned, and only ReadRecorded can read them.
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span);
 
   // Whatever the listing shows of one source's records, complete or not. It tells who called, and must never

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <utility>
 
+#include "formats/records/thinned.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
 #include "plumbing/tasks/in_parallel.h"
@@ -54,7 +55,9 @@ Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId n
       newest_(newest),
       records_(metrics.Counter("detector_records_total", "Requests analysed, at either end")),
       failures_(
-          metrics.Counter("detector_failures_total", "Complete spans that could not be read or analysed")) {
+          metrics.Counter("detector_failures_total", "Complete spans that could not be read or analysed")),
+      expired_(
+          metrics.Counter("detector_expired_spans_total", "Spans whose messages went before their test")) {
   std::map<std::string, std::vector<Workload::Cursor>> by_site;
   for (const Workload::Cursor& cursor : view.cursors) by_site[cursor.site].push_back(cursor);
   for (const auto& [name, site] : sites) AddWindows(name, *site, std::move(by_site[name]));
@@ -222,6 +225,16 @@ void Pass::Analyze(SpanId span) {
   });
 }
 
+// Whether a span is thinned depends only on when it arrived, so leaving it out biases nothing.
+std::optional<HostSpan> Pass::ReadToTest(const Host& host, SpanId span, const Catalog& catalog) try {
+  if (!IsTested(host, span)) return std::nullopt;
+  const Window& window = windows_[host.window];
+  return window.site->ReadHostSpan(*window.listing, catalog, host.cursor.host, span);
+} catch (const MessagesExpired&) {
+  expired_.Increment();
+  return std::nullopt;
+}
+
 void Pass::AnalyzeHost(Host& host, SpanId span, RoutedTrials trials) {
   const std::optional<Workload::Job> job = workload_.Begin(host.cursor, span);
   const Window& window = windows_[host.window];
@@ -230,13 +243,14 @@ void Pass::AnalyzeHost(Host& host, SpanId span, RoutedTrials trials) {
   const HostSpanCopies& copies =
       window.listing->host_spans.at({span, catalog_->host(host.cursor.host).name()});
   try {
-    if (!IsTested(host, span)) {
+    std::optional<HostSpan> tested = ReadToTest(host, span, *job->catalog);
+    if (!tested) {
       HostSpan records = window.site->ReadRecorded(*window.listing, *job->catalog, host.cursor.host, span,
                                                    copies.recorder());
       return workload_.FinishUntested(host.cursor, span, RecordedPortion(copies, copies.recorder()),
                                       host.cursor.analyzer->Sight(std::move(records)));
     }
-    HostSpan records = window.site->ReadHostSpan(*window.listing, *job->catalog, host.cursor.host, span);
+    HostSpan& records = *tested;
     std::move(trials).MoveInto(records);
     const size_t count = RequestCount(records);
     const CoreTurn turn;

@@ -4,6 +4,7 @@
 #include <bit>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -65,6 +66,8 @@ class Pass {
   void FindWork(Host& host);
   bool IsTested(const Host& host, SpanId span) const;
   TrialsByHost GatherReplyTrials(SpanId span) const;
+  // Nothing if the span can't be tested.
+  std::optional<HostSpan> ReadToTest(const Host& host, SpanId span, const Catalog& catalog);
   void AnalyzeHost(Host& host, SpanId span, RoutedTrials trials);
 
   Workload& workload_;
@@ -73,6 +76,7 @@ class Pass {
   SpanId newest_;
   prometheus::Counter& records_;
   prometheus::Counter& failures_;
+  prometheus::Counter& expired_;
   std::vector<Window> windows_;
   std::vector<size_t> live_windows_;  // each site's window on the newest span
   std::vector<Host> hosts_;

@@ -48,6 +48,15 @@ TEST_F(Detecting, AnIncompleteSpanStillTellsWhoCalled) {
   EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
 }
 
+TEST_F(Detecting, AThinnedSpanIsCountedAsUntestedAndStillTellsWhoCalled) {
+  site("east").has_visitors = true;
+  site("east").thinned.insert({"h0", kStart + 1});
+  RunThrough(3);
+  EXPECT_EQ(counted_[0], AllThrough(3));
+  EXPECT_EQ(site("east").reads, 3);
+  EXPECT_THAT(detectors_.at("d1").metrics.Text(), testing::HasSubstr("detector_expired_spans_total 1"));
+}
+
 TEST_F(Detecting, TheLastRecordsOfADeadAgentAreReadInTheEnd) {
   site("east").has_visitors = true;
   site("east").unsealed.insert({"h0", kStart + 2});

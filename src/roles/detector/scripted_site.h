@@ -8,6 +8,7 @@
 #include <set>
 
 #include "formats/records/seal_time.h"
+#include "formats/records/thinned.h"
 #include "plumbing/base/error.h"
 #include "roles/detector/pass.h"
 
@@ -86,6 +87,7 @@ struct ScriptedSite final : Site {
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
     EXPECT_EQ(listing.StateOf(span, catalog.host(host).name()), SpanState::kComplete);
     if (unreadable.contains({catalog.host(host).name(), span})) throw Error("no copy can be read");
+    if (thinned.contains({catalog.host(host).name(), span})) throw MessagesExpired("it is thinned");
     ++reads;
     on_read();
     if (host == 0) catalog_versions.push_back(catalog.data().version());
@@ -148,7 +150,7 @@ struct ScriptedSite final : Site {
   std::function<void()> on_read = [] {};
   size_t connections = 0;
   Micros sealed_after = kSealGrace;
-  std::set<std::pair<std::string, SpanId>> unsealed, lossy, unreadable;
+  std::set<std::pair<std::string, SpanId>> unsealed, lossy, unreadable, thinned;
   std::atomic<int> reads = 0;
   std::vector<uint32_t> catalog_versions;  // for each of host 0's spans
 };

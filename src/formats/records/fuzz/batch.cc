@@ -6,6 +6,7 @@
 #include "formats/records/codec.h"
 #include "formats/records/outline.h"
 #include "formats/records/testing/sample_batch.h"
+#include "formats/records/thinned.h"
 #include "plumbing/base/fuzzing.h"
 
 namespace ripplemap {
@@ -18,6 +19,9 @@ void Try(std::string_view bytes) {
   MayRefuse([&] { DecodeForAnalysis(bytes); });
   MayRefuse([&] { batch = DecodeBatch(bytes); });
   if (batch && !SameBatch(*batch, DecodeBatch(EncodeBatch(*batch)))) std::abort();
+  std::optional<std::string> thinned;
+  MayRefuse([&] { thinned = ThinBatch(bytes); });
+  if (batch && thinned && DecodeBatch(*thinned).channels.size() != batch->channels.size()) std::abort();
 }
 
 }  // namespace

@@ -51,6 +51,8 @@ Collector::Options OptionsFrom(const Node& node) {
   options.peers.erase(std::ranges::find(options.peers, config.name(), &CollectorLink::name));
   const pb::CollectorConfig& own = config.collector();
   options.retention = RetentionMinutes(own) * kMinute;
+  if (own.message_retention_minutes() > 0)
+    options.message_retention = own.message_retention_minutes() * kMinute;
   if (own.max_mib() > 0) options.max_bytes = uint64_t{own.max_mib()} * kMebibyte;
   if (own.restore_after_seconds() > 0) options.restore_after = own.restore_after_seconds() * kSecond;
   return options;
@@ -67,6 +69,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
       metrics_(metrics),
       sharers_(disk),
       store_(disk, options.max_bytes),
+      thinner_(disk, store_, options.message_retention),
       ledger_(disk, clock),
       plans_(disk, clock),
       watermark_(disk),
@@ -110,6 +113,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                             .ledger = ledger_,
                             .sharers = sharers_,
                             .overruns = overruns_,
+                            .thinner = thinner_,
                             .writes_are_stalled = [this] { return writes_->DiskRefusal() == kDiskStalled; }};
   upkeep_.emplace(parts, options.retention, [this] { PublishMetrics(); });
 }

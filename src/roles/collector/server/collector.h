@@ -25,6 +25,7 @@ class Collector {
     bool may_share_host = false;  // as from MayShareAHost
     CollectorSet peers;           // the site's other collectors
     Micros retention = kDay;
+    Micros message_retention = 15 * kMinute;  // longer than a detector's tests ever look back
     // A peer that is silent for this long counts as lost, and its copies are made again elsewhere.
     Micros restore_after = 30 * kSecond;
     uint64_t max_bytes = UINT64_MAX;   // of its folder
@@ -64,6 +65,7 @@ class Collector {
   std::vector<std::string> exported_hosts_;  // guarded by mutex_
   SharersFile sharers_;                      // before the store, to see whether the disk is new
   BatchStore store_;
+  Thinner thinner_;
   SpanLedger ledger_;
   PlanBoard plans_;
   WatermarkFile watermark_;

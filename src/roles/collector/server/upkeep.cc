@@ -46,6 +46,7 @@ Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>
     parts_.store.Maintain();
     Expire();
   });
+  tasks_.emplace_back(kMaintainPeriod, [this](const std::stop_token& stop) { Thin(stop); });
   tasks_.emplace_back(kRereadPeriod, [this](const std::stop_token& stop) {
     parts_.store.Reread([&] { return !stop.stop_requested(); });
   });
@@ -112,6 +113,14 @@ void Upkeep::Expire() {
   if (handed_over)
     first = std::max(first, FirstKeptSegment(std::min(now, parts_.restorer.passed_at()), retention_));
   parts_.store.Expire(FirstSpanOf(first), now);
+}
+
+void Upkeep::Thin(const std::stop_token& stop) try {
+  if (const Micros now = parts_.view.AgreedTime(parts_.clock.Now()); now > 0) parts_.thinner.Step(now, stop);
+  thinning_failure_.clear();
+} catch (const Error& error) {
+  if (std::exchange(thinning_failure_, error.what()) != error.what())
+    LogWarning("old records can't be thinned yet, and take more room", {{"cause", error.what()}});
 }
 
 // The restorer counts the rest, once their minute has stopped growing.

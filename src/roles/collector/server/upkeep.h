@@ -11,13 +11,14 @@
 #include "roles/collector/server/peer_view.h"
 #include "roles/collector/server/restorer.h"
 #include "roles/collector/server/sharers_file.h"
+#include "roles/collector/server/thinner.h"
 #include "roles/collector/store/batch_store.h"
 
 namespace ripplemap {
 
 // A collector's background work, each kind on its own thread until destruction: watching the peers and the
-// disk, restoring copies, keeping the ledger, saving indexes, enforcing the retention, and reading old
-// segments to find damage.
+// disk, restoring copies, keeping the ledger, saving indexes, enforcing the retention, thinning old
+// segments, and reading them to find damage.
 class Upkeep {
  public:
   // All must outlive the upkeep.
@@ -30,6 +31,7 @@ class Upkeep {
     SpanLedger& ledger;
     SharersFile& sharers;
     OverrunLog& overruns;
+    Thinner& thinner;
     std::function<bool()> writes_are_stalled;
   };
 
@@ -40,6 +42,7 @@ class Upkeep {
   void WatchPeers();
   void WatchDisk();
   void Expire();
+  void Thin(const std::stop_token& stop);
   void CountNewBatches();
   void Scrub(const std::stop_token& stop);
 
@@ -53,6 +56,7 @@ class Upkeep {
   uint64_t upkeep_steps_ = 0;
   int64_t looks_without_upkeep_ = 0;
   int64_t looks_while_stalled_ = 0;
+  std::string thinning_failure_;
   std::deque<Repeater> tasks_;
 };
 

@@ -1,9 +1,11 @@
 #include "roles/collector/store/batch_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/random/random.h>
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <utility>
 #include <vector>
 
@@ -17,6 +19,9 @@ namespace {
 
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kProbeFile = "probe";
+constexpr const char* kDraftFile = "draft";
+// A draft is synced in parts of this size, since one long sync would hold up the agents' own.
+constexpr size_t kDraftPartBytes = 2 * kMebibyte;
 // A step of the clock can age the files, so at a start this many of the newest count as just changed.
 constexpr size_t kChangedAtStart = 15;
 
@@ -326,21 +331,77 @@ void BatchStore::Expire(SpanId span, Micros now) {
 void BatchStore::Scrub(SegmentId id, const std::function<bool(size_t)>& pace) {
   const std::shared_ptr<Segment> segment = Acquire(id);
   if (!segment) return;
-  std::vector<std::tuple<uint64_t, PieceId, uint32_t>> in_log_order;
-  const pb::Inventory inventory = List(id);
-  for (const pb::Piece& piece : inventory.pieces()) {
-    const PieceId piece_id = {piece.span(), piece.host(), piece.boot()};
-    for (const uint32_t index : piece.batches()) {
-      if (const auto entry = segment->Find(piece_id, index))
-        in_log_order.emplace_back(entry->offset, piece_id, index);
-    }
-  }
-  std::sort(in_log_order.begin(), in_log_order.end());
   segment->DropCache();
-  for (const auto& [offset, piece, index] : in_log_order) {
+  for (const auto& [piece, index] : segment->InLogOrder()) {
     if (!pace(segment->Read(piece, index, false).value_or("").size())) break;
   }
   segment->DropCache();
+}
+
+std::optional<uint64_t> BatchStore::WriteDraft(Segment& segment, const Rewriter& rewrite,
+                                               const std::function<bool()>& go_on) {
+  disk_.Remove(kDraftFile);
+  const std::unique_ptr<DiskFile> draft = disk_.Open(kDraftFile);
+  uint64_t written = 0;
+  std::string part;
+  const auto write_part = [&] {
+    draft->Write(written, std::array<std::string_view, 1>{part});
+    draft->Sync();
+    written += part.size();
+    part.clear();
+  };
+  for (const auto& [piece, index] : segment.InLogOrder()) {
+    const std::optional<std::string> batch = segment.Read(piece, index, false);
+    if (!batch) return std::nullopt;
+    const std::optional<std::string> changed = rewrite(*batch);
+    part.append(reinterpret_cast<const char*>(&disk_id_), kMarkerBytes).append(changed ? *changed : *batch);
+    if (part.size() < kDraftPartBytes) continue;
+    write_part();
+    if (!go_on()) return std::nullopt;
+  }
+  write_part();
+  return written;
+}
+
+// The index goes first, for good, since it would misplace the new log's batches. Whoever opens that log then
+// syncs its name and scans it. Reads that have begun go on in the old log, and its blocks are freed by the
+// last of them, outside the locks.
+std::optional<uint64_t> BatchStore::Rewrite(SegmentId id, uint64_t bytes, const Rewriter& rewrite,
+                                            const std::function<bool()>& go_on) {
+  const uint64_t epoch = epoch_;
+  const std::shared_ptr<Segment> segment = Acquire(id);
+  if (!segment || segment->has_unread() || !sound()) return std::nullopt;
+  const absl::Cleanup tidy = [this] {
+    try {
+      disk_.Remove(kDraftFile);
+    } catch (const Error& error) {
+      LogDebug("a draft is left until the next", {{"cause", error.what()}});
+    }
+  };
+  const std::optional<uint64_t> size = WriteDraft(*segment, rewrite, go_on);
+  if (!size) return std::nullopt;
+  if (*size >= bytes) return bytes;
+  {
+    const std::scoped_lock maintaining(maintaining_);
+    if (Acquire(id) != segment) return std::nullopt;
+    disk_.Remove(Segment::IndexName(id));
+    disk_.SyncNames();
+    const std::scoped_lock writing(writing_);
+    if (Segments().at(id) != bytes || segment->has_unread() || epoch_ != epoch) return std::nullopt;
+    disk_.Rename(kDraftFile, Segment::LogName(id));
+    const std::scoped_lock lock(mutex_);
+    open_.erase(id);
+    sizes_[id] = *size;
+  }
+  Acquire(id);
+  return size;
+}
+
+Micros BatchStore::UnchangedFor(SegmentId id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = changed_at_.find(id);
+  return found == changed_at_.end() ? std::numeric_limits<Micros>::max()
+                                    : SystemClock().Steady() - found->second;
 }
 
 std::map<SegmentId, uint64_t> BatchStore::Segments() const {

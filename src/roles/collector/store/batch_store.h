@@ -70,6 +70,16 @@ class BatchStore {
   // false.
   void Scrub(SegmentId id, const std::function<bool(size_t bytes)>& pace);
 
+  // Gives a batch's new bytes, which must keep its name and seal, or nothing to leave it as it is.
+  using Rewriter = std::function<std::optional<std::string>(const std::string& batch)>;
+  // Replaces a segment's log, if that makes it shorter, and returns its size. A crash leaves the old log or
+  // the new. It gives up, and returns nothing, if the log no longer has `bytes`, if a read fails, or if
+  // `go_on` says so, which it asks after each few MiB. Throws Error if it can't write. One thread at a time.
+  std::optional<uint64_t> Rewrite(SegmentId id, uint64_t bytes, const Rewriter& rewrite,
+                                  const std::function<bool()>& go_on);
+  // The time since the segment last got a batch. After a day it is the longest that there is.
+  Micros UnchangedFor(SegmentId id) const;
+
   // The size of each segment's log.
   std::map<SegmentId, uint64_t> Segments() const;
   size_t open_segments() const;
@@ -94,6 +104,8 @@ class BatchStore {
 
   std::shared_ptr<Segment> Acquire(SegmentId id, bool create = false);
   void CloseIdleSegments();
+  std::optional<uint64_t> WriteDraft(Segment& segment, const Rewriter& rewrite,
+                                     const std::function<bool()>& go_on);
   void AppendTo(SegmentId id, std::span<const CheckedBatch* const> batches);
   void SaveIndexes();
   void CheckLogSizes();

@@ -121,6 +121,10 @@ class PosixDisk final : public Disk {
     if (PosixFile next(spare); next.Size() < bytes.size() && HasRoom()) next.Write(0, {&bytes, 1});
   }
 
+  void Rename(const std::string& from, const std::string& to) override {
+    Checked<Error>(rename((folder_ / from).c_str(), (folder_ / to).c_str()), folder_ / from);
+  }
+
   void Remove(const std::string& name) override {
     std::error_code error;
     fs::remove(folder_ / name, error);

@@ -50,6 +50,8 @@ class Disk {
   virtual std::unique_ptr<DiskFile> Open(const std::string& name) = 0;
   // In one step, and durably. After a failure the file has its old bytes or its new ones.
   virtual void Replace(const std::string& name, std::string_view bytes) = 0;
+  // In one step, which a power loss may undo until SyncNames. A replaced file can be read while it is open.
+  virtual void Rename(const std::string& from, const std::string& to) = 0;
   // Does nothing if there is no such file.
   virtual void Remove(const std::string& name) = 0;
   virtual void SyncNames() = 0;

@@ -93,6 +93,24 @@ std::optional<SegmentIndex::Entry> Segment::Find(const PieceId& piece, uint32_t 
   return index_.Find(piece, index);
 }
 
+std::vector<std::pair<PieceId, uint32_t>> Segment::InLogOrder() const {
+  pb::ListRequest request;
+  request.set_first_span(FirstSpanOf(id_));
+  request.set_end_span(FirstSpanOf(id_ + 1));
+  pb::Inventory inventory;
+  List(request, inventory);
+  std::map<uint64_t, std::pair<PieceId, uint32_t>> by_offset;
+  for (const pb::Piece& piece : inventory.pieces()) {
+    const PieceId id = {piece.span(), piece.host(), piece.boot()};
+    for (const uint32_t index : piece.batches()) {
+      if (const auto entry = Find(id, index)) by_offset[entry->offset] = {id, index};
+    }
+  }
+  std::vector<std::pair<PieceId, uint32_t>> batches;
+  for (auto& [offset, batch] : by_offset) batches.push_back(std::move(batch));
+  return batches;
+}
+
 std::optional<std::string> Segment::Read(const PieceId& piece, uint32_t index, bool head_only) {
   const std::optional<SegmentIndex::Entry> entry = Find(piece, index);
   if (!entry) return std::nullopt;

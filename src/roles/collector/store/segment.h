@@ -54,6 +54,7 @@ class Segment {
 
   void List(const pb::ListRequest& request, pb::Inventory& inventory) const;
   std::optional<SegmentIndex::Entry> Find(const PieceId& piece, uint32_t index) const;
+  std::vector<std::pair<PieceId, uint32_t>> InLogOrder() const;
   // Nothing if the batch isn't here. One that turns out damaged is forgotten. One whose read fails is
   // unlisted until Reread finds it, or it is appended again.
   std::optional<std::string> Read(const PieceId& piece, uint32_t index, bool head_only);

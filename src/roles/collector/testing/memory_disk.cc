@@ -108,6 +108,12 @@ void MemoryDisk::Replace(const std::string& name, std::string_view bytes) {
   names_[name] = durable_names_[name] = content;
 }
 
+void MemoryDisk::Rename(const std::string& from, const std::string& to) {
+  const auto lock = LockIfPowered();
+  names_[to] = names_.at(from);
+  names_.erase(from);
+}
+
 void MemoryDisk::Remove(const std::string& name) {
   const auto lock = LockIfPowered();
   names_.erase(name);

@@ -24,6 +24,7 @@ class MemoryDisk final : public Disk {
   std::vector<Entry> List() const override;
   std::unique_ptr<DiskFile> Open(const std::string& name) override;
   void Replace(const std::string& name, std::string_view bytes) override;
+  void Rename(const std::string& from, const std::string& to) override;
   void Remove(const std::string& name) override;
   void SyncNames() override;
   bool HasRoom() const override;

@@ -1,0 +1,55 @@
+// Tests read messages for ten minutes, and an exporter's unjudged flows are read once. So each collector
+// rewrites each minute's log without them, once that minute has been left alone for long enough.
+//
+// Every batch stays, under its name. Lists, seals and the ledger therefore don't change, and collectors need
+// not agree on when to thin: either form of a batch counts as a copy.
+// Nothing is thinned until it has been on this disk for the whole time, so a late backlog gets its turn.
+// Unjudged flows go only once their run has noted that their hosts' pieces are stored.
+// The minutes from before a disk first ran this are never thinned.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <stop_token>
+
+#include "roles/collector/store/batch_store.h"
+
+namespace ripplemap {
+
+// Not thread-safe.
+class Thinner {
+ public:
+  // The references must outlive it.
+  Thinner(Disk& disk, BatchStore& store, Micros message_retention)
+      : disk_(disk), store_(store), message_retention_(message_retention) {}
+
+  // Thins the logs that are due at the site's agreed time. If it throws Error, the next call tries again.
+  void Step(Micros now, const std::stop_token& stop = {});
+
+ private:
+  using LogSizes = std::map<SegmentId, uint64_t>;
+  using SpanByRun = std::map<uint64_t, SpanId>;
+
+  struct Thinned {
+    uint64_t bytes = 0;
+    SpanByRun unjudged;  // the newest span whose flows had to stay
+  };
+
+  void Load(Micros now);
+  void Save();
+  void ReadNotes(const LogSizes& logs);
+  bool IsJudged(uint64_t run, SpanId span) const;
+  bool IsThin(SegmentId id, uint64_t bytes) const;
+  std::optional<std::string> Thin(const std::string& batch, SpanByRun& unjudged) const;
+
+  Disk& disk_;
+  BatchStore& store_;
+  const Micros message_retention_;
+  std::optional<SegmentId> first_;  // that may be thinned
+  std::map<SegmentId, Thinned> thinned_;
+  bool saved_ = false;
+  LogSizes searched_;  // for notes
+  SpanByRun judged_before_;
+};
+
+}  // namespace ripplemap

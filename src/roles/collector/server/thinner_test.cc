@@ -1,0 +1,271 @@
+#include "roles/collector/server/thinner.h"
+
+#include <future>
+
+#include "clients/collector/flow_lines.h"
+#include "engine/analyzer/sightings.h"
+#include "formats/netflow/ingest/ended_run.h"
+#include "formats/netflow/ingest/intake.h"
+#include "formats/records/intake_host.h"
+#include "formats/records/testing/sample_catalog.h"
+#include "formats/records/thinned.h"
+#include "formats/sums/host_sum.h"
+#include "roles/collector/testing/site_fixture.h"
+
+namespace ripplemap {
+namespace {
+
+// h0 serves, calls, and sends datagrams that are answered, unanswered and of unknown direction.
+Batch BusyBatch(SpanId span, uint32_t index = 0) {
+  Batch batch =
+      SampleBatch({.piece = {span, "h0", 1}, .index = index, .seal = Seal(), .sensor = Sensor::kOwners});
+  batch.owners = {{.unit = "s0.service", .listeners = {{.port = 8000}}}};
+  std::mt19937 random(index);
+  for (uint32_t kind = 0; kind < 5; ++kind) {
+    const Address own = Address::FromV4(0x0a000001);
+    const Address peer = Address::FromV4(0x0a000002 + kind);
+    ChannelRecord& channel =
+        batch.channels.emplace_back(ChannelRecord{.client = kind == 0 ? peer : own,
+                                                  .server = kind == 0 ? own : peer,
+                                                  .server_port = static_cast<uint16_t>(8000 + kind),
+                                                  .inbound = kind == 0,
+                                                  .udp = kind >= 2,
+                                                  .owner = 1,
+                                                  .request_count = 400,
+                                                  .extra_turns = 7,
+                                                  .doubtful = 5,
+                                                  .pings = 3});
+    if (kind == 4) channel.recorded_until = 0;
+    for (Offset at = 0; kind < 4 && at < 300 * 10'000; at += 10'000) {
+      channel.requests.push_back({at, static_cast<uint32_t>(random()), 40000});
+      if (kind < 3) channel.replies.push_back({at + 900, static_cast<uint32_t>(random()), 40000});
+      if (kind != 1 || at % 100'000 != 0) continue;
+      const Coin coin = {.odds = 2048, .hold_us = 2000, .marked = at % 300'000 == 0};
+      channel.trials.push_back({channel.replies.back().at, channel.replies.back().name, coin});
+    }
+  }
+  batch.followed = {{.owner = 1, .until = kWholeSpan}};
+  batch.traces = {{.owner = 1, .reply = 1, .answer = 2}};
+  return batch;
+}
+
+TEST(ThinnedBatch, IsSmallAndGivesTheSameLinesSumsAndCallers) {
+  const std::string bytes = EncodeBatch(BusyBatch(1000));
+  const std::string thin = ThinBatch(bytes).value();
+  EXPECT_LT(thin.size(), bytes.size() / 4);
+  EXPECT_FALSE(ThinBatch(thin));
+  const Catalog catalog = SampleCatalog();
+  const auto read = [&](const std::string& stored) {
+    const Batch batch = DecodeBatch(stored);
+    HostSum sum;
+    sum.Add(DecodeOutline(stored));
+    std::set<std::tuple<Address, uint16_t, uint64_t, uint32_t>> rows;
+    for (const auto& [key, row] : sum.rows) rows.emplace(key.server, key.port, row.connections, row.facts);
+    const std::array batches = {DecodeForAnalysis(stored)};
+    return std::tuple(FlowLines(batch, true, {.catalog = &catalog, .everything = true}), rows,
+                      Sightings().FindNew(ResolveHostSpan(catalog, 0, 1000, batches)).DebugString());
+  };
+  EXPECT_EQ(read(thin), read(bytes));
+  EXPECT_THAT(std::get<2>(read(thin)), testing::HasSubstr("udp: true"));
+  EXPECT_TRUE(IsThinned(DecodeBatch(thin)));
+  EXPECT_FALSE(IsThinned(DecodeBatch(bytes)));
+}
+
+class Thinning : public testing::Test {
+ protected:
+  static constexpr SpanId kSpan = FirstSpanOf(1000);
+  static constexpr Micros kLater = SpanStart(kSpan) + kHour;
+  static constexpr uint64_t kRun = 1 << 20;
+
+  Thinning() { thinner_->Step(SpanStart(kSpan) - kMinute); }
+
+  void Append(const std::string& bytes) {
+    const CheckedBatch batch(bytes);
+    store_->Append(std::array{&batch});
+  }
+
+  void Restart(Micros message_retention = 0, std::mt19937_64* random = nullptr) {
+    disk_.PowerOff(random);
+    store_.reset();
+    disk_.PowerOn();
+    thinner_.emplace(disk_, store_.emplace(disk_), message_retention);
+  }
+
+  std::string Stored(SpanId span, uint32_t index = 0) { return store_->Read({span, "h0", 1}, index).value(); }
+  bool IsThin(SpanId span, uint32_t index = 0) { return IsThinned(DecodeBatch(Stored(span, index))); }
+
+  void AppendNote(SpanId span, SpanId judged_before) {
+    pb::IntakeNote note;
+    note.set_format(netflow::kNoteFormat);
+    note.set_judged_before(judged_before);
+    Append(netflow::EncodeIntakeBatch({span, kRun}, note.SerializeAsString()));
+  }
+
+  std::string Intake(SpanId span, uint32_t index, uint64_t run = kRun) {
+    return DecodeBatch(store_->Read({span, std::string(kIntakeHost), run}, index).value()).notes;
+  }
+
+  MemoryDisk disk_;
+  std::optional<BatchStore> store_{std::in_place, disk_};
+  std::optional<Thinner> thinner_{std::in_place, disk_, *store_, 0};
+};
+
+TEST_F(Thinning, WaitsForTheMinutesEndAndIsDoneOnce) {
+  Append(EncodeBatch(BusyBatch(kSpan)));
+  thinner_->Step(SpanStart(kSpan) + 59 * kSecond);
+  EXPECT_FALSE(IsThin(kSpan));
+  const uint64_t epoch = store_->epoch();
+  thinner_->Step(kLater);
+  EXPECT_TRUE(IsThin(kSpan));
+  store_->Maintain();
+  EXPECT_EQ(store_->epoch(), epoch);
+  Restart();
+  const uint64_t syncs = disk_.syncs();
+  thinner_->Step(kLater);
+  EXPECT_EQ(disk_.syncs(), syncs);
+  EXPECT_TRUE(IsThin(kSpan));
+}
+
+TEST_F(Thinning, SparesAnOldSpanThatHasOnlyJustArrived) {
+  Restart(15 * kMinute);
+  Append(EncodeBatch(BusyBatch(kSpan)));
+  thinner_->Step(kLater);
+  EXPECT_FALSE(IsThin(kSpan));
+}
+
+TEST_F(Thinning, SparesWhatAnEarlierReleaseStored) {
+  disk_.Remove("thinned");
+  Append(EncodeBatch(BusyBatch(kSpan)));
+  Restart();
+  thinner_->Step(SpanStart(kSpan + 1));
+  Append(EncodeBatch(BusyBatch(kSpan + kSegmentSpans)));
+  Restart();
+  thinner_->Step(kLater);
+  EXPECT_FALSE(IsThin(kSpan));
+  EXPECT_TRUE(IsThin(kSpan + kSegmentSpans));
+}
+
+TEST_F(Thinning, TakesInABatchThatComesAfterwardsAndNoneTwice) {
+  Append(EncodeBatch(BusyBatch(kSpan)));
+  thinner_->Step(kLater);
+  Append(EncodeBatch(BusyBatch(kSpan)));
+  Append(EncodeBatch(BusyBatch(kSpan, 1)));
+  Restart();
+  EXPECT_TRUE(IsThin(kSpan));
+  EXPECT_FALSE(IsThin(kSpan, 1));
+  thinner_->Step(kLater);
+  EXPECT_TRUE(IsThin(kSpan, 1));
+}
+
+TEST_F(Thinning, GivesWayToABatchThatComesMeanwhile) {
+  Append(EncodeBatch(BusyBatch(kSpan)));
+  const auto thin_and_append = [&](const std::string& batch) {
+    Append(EncodeBatch(BusyBatch(kSpan, 1)));
+    return ThinBatch(batch);
+  };
+  EXPECT_FALSE(store_->Rewrite(1000, store_->Segments().at(1000), thin_and_append, [] { return true; }));
+  Restart();
+  EXPECT_EQ(Stored(kSpan, 1), EncodeBatch(BusyBatch(kSpan, 1)));
+}
+
+TEST_F(Thinning, KeepsALogThatItCannotReadInFull) {
+  for (const uint32_t index : {0, 1}) Append(EncodeBatch(BusyBatch(kSpan, index)));
+  disk_.MakeUnreadable(Segment::LogName(1000), 100);
+  thinner_->Step(kLater);
+  thinner_->Step(kLater);
+  disk_.MakeUnreadable(Segment::LogName(1000), UINT64_MAX);
+  store_->Reread([] { return true; });
+  EXPECT_FALSE(IsThin(kSpan));
+  thinner_->Step(kLater);
+  EXPECT_TRUE(IsThin(kSpan) && IsThin(kSpan, 1));
+}
+
+// The disk dies at each of its calls in turn. The power then fails, or only the process.
+TEST_F(Thinning, LosesNothingWhereverItIsCutShort) {
+  for (const uint32_t index : {0, 1, 2}) Append(EncodeBatch(BusyBatch(kSpan, index)));
+  store_->Maintain();
+  disk_.Open(Segment::IndexName(1000))->Sync();
+  disk_.SyncNames();
+  const MemoryDisk::Image before = disk_.Snapshot();
+  std::mt19937_64 random(1);
+  std::set<bool> outcomes;
+  for (uint64_t attempt = 0, cut_short = 1; cut_short > 0; ++attempt) {
+    store_.reset();
+    disk_.Restore(before);
+    Restart();
+    disk_.FailCalls(attempt / 2, UINT64_MAX);
+    try {
+      thinner_->Step(kLater);
+    } catch (const Error&) {
+    }
+    store_.reset();
+    cut_short = UINT64_MAX - disk_.FailCalls(0, 0);
+    if (attempt % 2 == 0) disk_.SyncNames();
+    Restart(0, &random);
+    outcomes.insert(IsThin(kSpan));
+    for (const uint32_t index : {0, 1, 2}) {
+      const std::string whole = EncodeBatch(BusyBatch(kSpan, index));
+      EXPECT_EQ(Stored(kSpan, index), IsThin(kSpan) ? ThinBatch(whole) : whole) << attempt;
+    }
+    EXPECT_EQ(store_->counters().damage, 0) << attempt;
+    thinner_->Step(kLater);
+    EXPECT_TRUE(IsThin(kSpan)) << attempt;
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(Thinning, DropsUnjudgedFlowsOnlyOnceTheirOwnRunHasJudgedThem) {
+  for (const SpanId span : {kSpan, kSpan + 1}) {
+    AppendNote(span, kSpan);
+    Append(netflow::EncodeIntakeBatch({span, kRun, 1}, "rows"));
+  }
+  Append(netflow::EncodeIntakeBatch({kSpan, 2 * kRun, 1}, "rows"));
+  AppendNote(kSpan + 20, kSpan + 1);
+  thinner_->Step(kLater);
+  EXPECT_EQ(Intake(kSpan, 1), "");
+  EXPECT_EQ(Intake(kSpan + 1, 1), "rows");
+  EXPECT_NE(Intake(kSpan, 0), "");
+  Restart();
+  thinner_->Step(kLater);
+  Append(netflow::EncodeEndOfRun(kRun, kSpan + 40));
+  thinner_->Step(kLater);
+  EXPECT_EQ(Intake(kSpan + 1, 1), "");
+  EXPECT_EQ(Intake(kSpan, 1, 2 * kRun), "rows");
+}
+
+using ThinnedSite = SiteFixture;
+
+TEST_F(ThinnedSite, RestoresAndQueriesItsBatchesButGivesNoneToATest) {
+  for (size_t i = 0; i < site_.size(); ++i) {
+    site_.Crash(i);
+    site_.Start(i, [](Collector::Options& options) { options.message_retention = 0; });
+  }
+  ASSERT_TRUE(AllCaughtUp());
+  for (size_t i = 0; i < site_.size(); ++i)
+    ASSERT_TRUE(Eventually([&] { return !site_.disk(i).Snapshot()["thinned"].empty(); }));
+  const SpanId span = SpanOf(SystemClock().Now() + kMinute);
+  const std::string bytes = EncodeBatch(BusyBatch(span));
+  std::promise<std::string> stored;
+  site_.collector(0).Append(bytes, [&](const std::string& error) { stored.set_value(error); });
+  ASSERT_EQ(stored.get_future().get(), "");
+  const Catalog catalog = SampleCatalog();
+  const auto list = [&] { return client_.List(span, span + 1); };
+  EXPECT_GT(RequestCount(client_.ReadHostSpan(list(), catalog, 0, span)), 0);
+
+  PassTime(2 * kMinute);
+  for (size_t i = 0; i < site_.size(); ++i)
+    ASSERT_TRUE(Eventually([&] { return site_.collector(i).State().stored_bytes() < bytes.size(); }));
+  site_.Crash(0);
+  site_.disk(0).Restore({});
+  site_.Start(0);
+  ASSERT_TRUE(AllCaughtUp());
+  EXPECT_GE(list().CountBatches(/*least_copies=*/2).at(span), 1);
+  EXPECT_THROW(client_.ReadHostSpan(list(), catalog, 0, span), MessagesExpired);
+  EXPECT_FALSE(client_.ReadRecorded(list(), catalog, 0, span, Source::kAgent).channels.empty());
+  const std::vector<Batch> found = Query({.until = SpanStart(span + 2)});
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_TRUE(SameBatch(found[0], DecodeBatch(ThinBatch(bytes).value())));
+}
+
+}  // namespace
+}  // namespace ripplemap
