@@ -160,11 +160,18 @@ TEST_P(OneFailure, DamagedDiskCatchesUp) {
 TEST_F(Durability, DamageFoundByAReaderIsReadElsewhereAndRestored) {
   agent_.SendSpan(span_);
   ASSERT_TRUE(Acknowledged());
-  const std::vector<size_t> holders = ListAll().host_spans.begin()->second.pieces[0].holders.at(0);
-  const size_t first_read = holders[span_ % holders.size()];
-  site_.disk(first_read).Damage(Segment::LogName(SegmentOf(span_)), [](std::string& log) { log[100] ^= 1; });
+  const PieceCopies piece = ListAll().host_spans.begin()->second.pieces[0];
+  const size_t damaged = piece.holders.at(0)[0];
+  const size_t sound = piece.holders.at(0)[1];
+  site_.disk(damaged).Damage(Segment::LogName(SegmentOf(span_)), [](std::string& log) { log[100] ^= 1; });
+  // Idle holders are drawn by their positions, so one of these readers asks the damaged one first.
+  for (const CollectorSet& holders :
+       {CollectorSet{links_[damaged], links_[sound]}, CollectorSet{links_[sound], links_[damaged]}}) {
+    EXPECT_TRUE(SameBatch(SiteClient(holders).ReadPiece({.id = piece.id, .holders = {{0, {0, 1}}}}).at(0),
+                          agent_.sent()[0]));
+  }
   EXPECT_TRUE(ReadsBackAllSent());
-  EXPECT_EQ(site_.collector(first_read).State().damaged_batches(), 1);
+  EXPECT_EQ(site_.collector(damaged).State().damaged_batches(), 1);
   EXPECT_TRUE(Eventually([&] { return FewestCopies() >= 2; }));
 }
 
