@@ -75,7 +75,7 @@ void Lookout::AskEtcd() {
   bool reads = false;
   try {
     etcd_.Get("/");
-    leads = etcd_.Leads();
+    leads = is_own_ && etcd_.Leads();
     reads = true;
     if (is_own_ && asked_at >= next_write_) {
       etcd_.ListThroughLog("/supervisor/", Transaction().IfAbsent(std::string(kWriteBytes, '/')));
