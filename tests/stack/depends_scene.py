@@ -19,6 +19,7 @@ from sandbox import enter_sandbox, retry
 from stack import SOURCE
 
 PATIENCE_S = 300
+HOSTS = ["edge", "app", "data"]
 STORES = {"ledger": 5001, "stock": 5002, "audit": 5003, "mailer": 5004}
 REDIS = {"sessions": 6379, "queue": 6380}
 ON_APP: list[dict[str, Any]] = [
@@ -30,7 +31,8 @@ ON_APP: list[dict[str, Any]] = [
     {"name": "consumer", "unit": "consumer"},
 ]
 WAITS = {"web php", "web sessions", "php sessions", "web python", "web ledger", "python ledger",
-         "pod stock", "reports audit", "web reports", "web audit", "consumer mailer"}
+         "pod stock", "reports audit", "web reports", "web audit", "consumer mailer",
+         "edge web", "edge python", "edge ledger"}
 # A consumer stops with its queue, but it has no request that waits for that.
 UNDECIDED = {"consumer queue"}
 FILES = {
@@ -40,6 +42,10 @@ FILES = {
             location /outer { proxy_pass http://127.0.0.1:8003; }
             location /php { include /etc/nginx/fastcgi_params; fastcgi_param SCRIPT_FILENAME /run/index.php;
                             fastcgi_pass unix:/run/php.sock; } } }""",
+    "edge.conf": """daemon off; pid /run/edge.pid; error_log stderr; events {}
+        http { access_log off; upstream web { server APP:8001; keepalive 8; }
+            proxy_http_version 1.1; proxy_set_header Connection "";
+            server { listen 8000; location / { proxy_pass http://web; } } }""",
     # Each worker is replaced after about 20 s.
     "php-fpm.conf": "[global]\nerror_log = /proc/self/fd/2\n[www]\nuser = www-data\nlisten = /run/php.sock\n"
     "listen.mode = 0666\npm = static\npm.max_children = 3\npm.max_requests = 200\nclear_env = no\n",
@@ -50,9 +56,10 @@ FILES = {
 
 def start(network: Network) -> None:
     for name, text in FILES.items():
-        Path("/run", name).write_text(text)
+        Path("/run", name).write_text(text.replace("APP", network.addresses["app"]))
     data = network.addresses["data"]
-    env = ["env", f"APP={network.addresses['app']}", f"DATA={data}", "PYTHONDONTWRITEBYTECODE=1"]
+    addresses = [f"{host.upper()}={network.addresses[host]}" for host in HOSTS]
+    env = ["env", *addresses, "PYTHONDONTWRITEBYTECODE=1"]
     waiters = [*env, sys.executable, SOURCE / "apps/waiters.py"]
     for name, port in STORES.items():
         network.start("data", name, *RELAY, f":{port}")
@@ -63,6 +70,7 @@ def start(network: Network) -> None:
     gunicorn = ["gunicorn", "--workers=3", "--bind=unix:/run/python.sock", f"--chdir={SOURCE / 'apps'}"]
     network.start("app", "python", *env, *gunicorn, "waiters")
     network.start("app", "web", "nginx", "-c", "/run/nginx.conf")
+    network.start("edge", "edge", "nginx", "-c", "/run/edge.conf")
     network.add_container("app", "pod", 8002, 80)
     network.start_container("app", "pod", *RELAY, ":80", f"{data}:{STORES['stock']}")
     network.start("app", "reports", *waiters, "reports")
@@ -72,12 +80,14 @@ def start(network: Network) -> None:
 
 def catalog(network: Network) -> dict[str, Any]:
     on_data = [{"name": name, "port": port, "hosts": ["data"]} for name, port in (STORES | REDIS).items()]
-    hosts = [{"name": host, "site": SITE, "addresses": [network.addresses[host]]} for host in ("app", "data")]
-    return {"hosts": hosts, "services": on_data + [{"hosts": ["app"], **service} for service in ON_APP]}
+    hosts = [{"name": host, "site": SITE, "addresses": [network.addresses[host]]} for host in HOSTS]
+    on_app = [{"hosts": ["app"], **service} for service in ON_APP]
+    return {"hosts": hosts, "services": [*on_data, *on_app, {"name": "edge", "port": 8000, "hosts": ["edge"]}]}
 
 
 def keep(cluster: Deployment, out: Path) -> None:
     shutil.copytree("/run/logs", out / "logs")
+    (out / "agents.json").write_text(json.dumps({host: cluster.agent_metrics(host) for host in HOSTS}))
     (out / "map.json").write_text(cluster.command("map", "--with-evidence"))
     for folder in Path("/var/lib/ripplemap").glob("*/collector-*/**/flows"):
         shutil.copytree(folder, out / "records" / folder.relative_to("/var/lib/ripplemap"))
@@ -85,7 +95,7 @@ def keep(cluster: Deployment, out: Path) -> None:
 
 def main() -> None:
     Path("/run/logs").mkdir()
-    network = Network(["app", "data", "users", *MACHINES], Path("/run/logs"))
+    network = Network([*HOSTS, "users", *MACHINES], Path("/run/logs"))
     start(network)
     install(Path(os.environ.get("BIN_DIR", BIN_DIR)) / "ripplemap")
     cluster = Deployment(network, catalog(network))

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
-APP, DATA = os.environ["APP"], os.environ["DATA"]
+EDGE, APP, DATA = os.environ["EDGE"], os.environ["APP"], os.environ["DATA"]
 WORK_S = 0.004
 REQUESTS_PER_S = 30
 
@@ -73,7 +73,7 @@ def users() -> None:
     queue = socket.create_connection((DATA, 6380))
     for action in (
         lambda: get(f"http://{APP}:8001/php"),
-        lambda: get(f"http://{APP}:8001/python"),
+        lambda: get(f"http://{EDGE}:8000/python"),
         lambda: ask(APP, 8002),
         lambda: get(f"http://{APP}:8001/outer"),
         lambda: (queue.sendall(b"RPUSH jobs %d\r\n" % random.randrange(10**6)), queue.recv(256)),
