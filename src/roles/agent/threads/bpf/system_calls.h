@@ -192,6 +192,10 @@ static __always_inline bool HasListenersName(const struct sock* socket) {
          BPF_CORE_READ(socket, __sk_common.skc_hash) < kFirstAbstractBucket;
 }
 
+static __always_inline uint64_t InodeOf(const struct sock* socket) {
+  return BPF_CORE_READ(socket, sk_socket, file, f_inode, i_ino);
+}
+
 static __always_inline struct Target TargetOf(struct task_struct* task, uint32_t descriptor, bool writing) {
   const struct Target none = {0};
   const struct fdtable* table = task->files->fdt;
@@ -200,19 +204,21 @@ static __always_inline struct Target TargetOf(struct task_struct* task, uint32_t
   bpf_probe_read_kernel(&file, sizeof(void*), BPF_CORE_READ(table, fd) + descriptor);
   const struct inode* inode = BPF_CORE_READ(file, f_inode);
   const unsigned long system = BPF_CORE_READ(inode, i_sb, s_magic);
+  // Unlike an address, this is not soon used again.
+  const uint64_t number = BPF_CORE_READ(inode, i_ino);
   const void* inside = BPF_CORE_READ(file, private_data);
   if (system == ANON_INODE_FS_MAGIC) return (struct Target){(uint64_t)inside};
   if (system != SOCKFS_MAGIC)
-    return (BPF_CORE_READ(inode, i_mode) & kFileTypeBits) == kFifo ? (struct Target){(uint64_t)inode} : none;
+    return (BPF_CORE_READ(inode, i_mode) & kFileTypeBits) == kFifo ? (struct Target){number} : none;
 
   const struct sock* socket = BPF_CORE_READ((const struct socket*)inside, sk);
-  struct Target target = {BPF_CORE_READ(inode, i_ino), socket};
+  struct Target target = {number, socket};
   const uint16_t family = BPF_CORE_READ(socket, __sk_common.skc_family);
   if (family == kFamilyUnix) {
     const struct sock* peer = BPF_CORE_READ((const struct unix_sock*)socket, peer);
     const bool serves = HasListenersName(socket);
     if (BPF_CORE_READ(socket, sk_type) == kDatagramSocket || !(serves || HasListenersName(peer)))
-      return (struct Target){(uint64_t)(writing ? peer : socket)};
+      return (struct Target){writing ? InodeOf(peer) : number};
     target.kind = serves ? kUnixServer : kUnixClient;
     return target;
   }

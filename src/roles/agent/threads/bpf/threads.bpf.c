@@ -81,9 +81,8 @@ static __always_inline void Describe(const struct Call* call, const struct Targe
   if (!socket) return;
   event->how = target->kind;
   event->goroutine = GoroutineOf(call, event->place);
-  if (target->kind == kUnixServer) {
-    event->client = BPF_CORE_READ((const struct unix_sock*)socket, peer, sk_socket, file, f_inode, i_ino);
-  }
+  if (target->kind == kUnixServer)
+    event->client = InodeOf(BPF_CORE_READ((const struct unix_sock*)socket, peer));
 }
 
 // The name is that of NameOfDatagram() in the packet sensor, and comes from the headers.
@@ -281,6 +280,7 @@ SEC("tp_btf/hrtimer_start") int on_timer(const uint64_t* arguments) {
   struct ThreadEvent event = {.thread = task->pid, .place = place, .kind = kThreadSetsAlarm};
   event.stack = call.stack;
   event.instant = timer->_softexpires - timer->base->offset;
+  if (event.instant < 0) event.instant = 0;
   const struct task_struct* sleeper = BPF_CORE_READ((const struct hrtimer_sleeper*)timer, task);
   if ((uint64_t)sleeper == bpf_get_current_task()) return Report(&event);
 
