@@ -1,0 +1,59 @@
+# Collectors keep messages for 15 minutes, and the rest for the day
+
+## The problem
+
+A day at Kestrel's size took 12 to 13 TB, and more once slow tests asked for whole records. Three quarters of that were the times and names of messages, which only tests read, and detectors test ten minutes back at most.
+Exported flows had the same shape: their [unjudged form](exports-are-stored-first.md) is read once, and was kept for the day.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| Agents send messages in batches of their own, to a second log that expires early | Each commit takes two syncs. A piece has two lives, so seals, the ledger and restores must count them apart, and a missing batch no longer proves a loss. Old agents still need the other way |
+| The collector splits each batch as it arrives | The same two syncs, and decoding on the way to the acknowledgement |
+| Punch holes in the logs | Most batches are a few blocks long, the checksum covers the whole body, and the counts lie among the messages |
+| Keep messages until a detector has read them | Only one copy is read, and collectors don't know of detectors. An outage of the detectors would fill the disks, which refuse records that can't be replaced |
+| **Rewrite each minute's log later, with a smaller batch under each name** | Chosen. It reads each byte once more, and writes a quarter of them again |
+
+## Why it stays right
+
+- **Copies, the ledger and restores** know a batch by its piece and index. Those and the seal stay, so none of that code changed. Either form counts as a copy, and collectors need not agree on when to thin.
+- **Checksums and the scrub.** A thinned batch is an ordinary one, made from bytes that have just passed their checksums. Its connections are copied as bytes, and never encoded again.
+- **Crashes.** The draft is synced, the index is deleted and the folder synced, and then the draft is renamed. Either log can be opened by a scan. A test kills the disk at each of its calls in turn.
+- **A batch that comes meanwhile, or a read that fails,** calls the rewrite off. A log with an unreadable stretch may still hold the only copy of something.
+- **Backlogs.** The 15 minutes run from the log's last arrival, not from its spans. A detector that still meets a thinned span doesn't test it, counts it, and reads it for who called. Which spans those are depends on arrivals and not on coins.
+- **Unjudged flows** go only when a note of their own run says that their hosts' pieces are stored. The batch stays, empty, for the ledger.
+- **Evidence** is with the controllers, and `verify` reads no record.
+- **What 0.5.0 stored** is in minutes from before the disk first ran this code, and those are never thinned. If the file that says so is lost, the line moves to the present, which only keeps more.
+
+## Wrong guesses
+
+- We took it that only `replay` reads messages after ten minutes. Detectors read a day back for who called, and that looks at messages in three places.
+  Leads and counts of pooled connections are cleared from such sightings anyway. But a UDP flow with no reply is in doubt, so a thinned one keeps one reply. A test compares the sightings, the sums and the lines of a query for both forms.
+- `recorded_until` of 0 looked like the way to say that nothing is listed, but it means that a UDP flow's beginning was missed. It is 1.
+- We planned a new version of the batch format. A mark in the place of the notes does the same, and 0.5.0's collectors and commands take such batches during an upgrade.
+- Emptying the unjudged batches would have done little for a modest exporter. At 200 records a second it made up to 180 batches a second, and about 100 bytes of each stay. Small parts now share one batch in each round.
+
+## Results
+
+The machine was overloaded, so these are bytes and CPU time, from single runs.
+
+`bench pipeline --seed 7301 --services 400 --hosts 150 --rate 1e6 --seconds 180 --beforehand` has a tenth of Kestrel's traffic. These are single spans, in MB:
+
+| span at | as sent | thinned | of that, connections | reply trials | the rest |
+| --- | --- | --- | --- | --- | --- |
+| 15 s | 39.1 | 13.3 | 9.9 | 3.1 | 0.3 |
+| 95 s | 53.0 | 11.8 | 9.5 | 2.1 | 0.3 |
+| 175 s | 46.6 | 11.7 | 9.2 | 2.1 | 0.3 |
+
+What is kept no longer grows when tests ask for whole records. Thinning took 1.2 to 2.3 ns for each byte sent, without the disk's work, beside the 15 ns that a collector spends on a byte's way in.
+
+On real processes, two agents and an exporter of 200 records a second reported to three collectors that kept messages for one minute. One minute's logs and indexes went from 1,235 to 339 kB.
+`flows query --all` gave the same 20,807 lines before, afterwards, and after one collector's disk was replaced and another was killed.
+
+## What is left
+
+Connections take 4 bytes at each end, so 2 million a second take 2.8 TB a day in two copies, whatever else goes. Rounding their times to milliseconds when they are thinned would leave about a third, but would change what queries print.
+Reply trials keep their names, which no query prints.
