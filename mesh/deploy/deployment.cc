@@ -72,8 +72,11 @@ void InitCluster(const Deployment& deployment, const fs::path& folder) {
   const ripplemap::TemporaryFolder inputs;
   const fs::path catalog = inputs.path() / "catalog.json";
   const fs::path cluster = inputs.path() / "cluster.json";
-  ripplemap::WriteFile(catalog, ripplemap::FormatCatalog(MeshCatalog(deployment.mesh, address_of),
-                                                         ripplemap::CatalogFormat::kJson));
+  ripplemap::pb::Catalog listed = MeshCatalog(deployment.mesh, address_of);
+  for (ripplemap::pb::Catalog::Host& host : *listed.mutable_hosts()) {
+    if (host.name() == deployment.disowned_agent) host.set_agentless(true);
+  }
+  ripplemap::WriteFile(catalog, ripplemap::FormatCatalog(listed, ripplemap::CatalogFormat::kJson));
   ripplemap::WriteFile(cluster, DescribeCluster(deployment));
   ripplemap::RunProgram(
       {deployment.FirstProgram(), "init", "--cluster", cluster, "--catalog", catalog, "--out", folder});

@@ -43,6 +43,7 @@ struct Deployment {
   // If set, each process leaves a request log here, in a folder named by its host's position.
   std::filesystem::path request_logs;
   std::set<std::string> udp_services;  // these take their requests in datagrams
+  std::string disowned_agent;          // a host whose agent runs, though the catalog says that it has none
 
   std::filesystem::path FirstProgram() const;
   // They are evenly spread over the mesh's list.

@@ -57,7 +57,8 @@ LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare&
                   .seed = seed,
                   .older_program = options.older_program,
                   .request_logs = options.request_logs,
-                  .udp_services = options.udp_services},
+                  .udp_services = options.udp_services,
+                  .disowned_agent = options.disowned_agent},
       cluster_(fs::absolute(out) / "cluster") {
   if (HasMoves(deployment_.mesh)) throw ripplemap::Error("a mesh with `moves` can only be simulated");
   BuildNetwork();
@@ -98,8 +99,11 @@ void LiveMesh::BuildNetwork() {
 
 void LiveMesh::AwaitCluster() {
   const Micros limit = SystemClock().Steady() + kStartLimit;
+  const size_t agents = std::ranges::count_if(deployment_.mesh.hosts, [this](const Host& host) {
+    return host.agent && host.name != deployment_.disowned_agent;
+  });
   while (true) {
-    std::string lack = WhatIsNotReady(*control_, std::ranges::count_if(deployment_.mesh.hosts, &Host::agent));
+    std::string lack = WhatIsNotReady(*control_, agents);
     if (lack.empty()) lack = WhichAgentIsStarting(*crew_);
     crew_->RequireNoCrash();
     if (lack.empty()) return;

@@ -17,6 +17,7 @@ struct LabOptions {
   std::filesystem::path older_program;
   std::filesystem::path request_logs;
   std::set<std::string> udp_services;
+  std::string disowned_agent;
 };
 
 // A mesh and a whole cluster on this machine, each host and each node in a network namespace of its own.

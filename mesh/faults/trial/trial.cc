@@ -110,7 +110,8 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
                 {.isolation = options.isolation,
                  .older_program = options.older_program,
                  .request_logs = "/run/requests",
-                 .udp_services = options.udp_services});
+                 .udp_services = options.udp_services,
+                 .disowned_agent = options.no_agent});
   history.Add([&](Event& event) { event.set_retention(options.retention_minutes * ripplemap::kMinute); });
   history.Add([&](Event& event) { event.set_removal_silence(options.removal_seconds * kSecond); });
   TimerProbe probe;

@@ -1,6 +1,7 @@
 // When a host gains or loses its agent in the catalog, its instances' exchanges pass to other holders, which
 // know nothing of the earlier holds. So nobody holds them until those count against nothing: no clock minute,
-// and no 60 s, then has holds by both. A new leader can't tell how long ago a change was, and waits again.
+// and no 60 s, then has holds by both. A new leader knows only when the catalog last changed, so it waits
+// again unless that is long ago.
 #pragma once
 
 #include <map>
@@ -8,6 +9,7 @@
 
 #include "engine/budget/budget.h"
 #include "engine/catalog/catalog.h"
+#include "plumbing/base/clock.h"
 
 namespace ripplemap::controller {
 
@@ -16,16 +18,19 @@ class HolderChanges {
   // The old holders stop once their plans are stale, which takes `plan_life`.
   explicit HolderChanges(Micros plan_life) : wait_(plan_life + kBudgetMemoryUs + kSecond) {}
 
-  // For each catalog that plans go by. Times are by the steady clock.
-  void Follow(const Catalog& catalog, Micros now) {
+  // For each catalog that plans go by.
+  void Follow(const Catalog& catalog, const Clock& clock) {
+    constexpr Micros kLongAgo = 10 * kMinute;  // far beyond the wait, and the error of any leader's clock
+    const bool settled = versions_.empty() && catalog.data().has_applied() &&
+                         clock.Now() - catalog.data().applied().seconds() * kSecond > kLongAgo;
     versions_.resize(catalog.host_count());
     for (HostId id = 0; id < catalog.host_count(); ++id) {
       const uint32_t version = catalog.host(id).holder_version();
-      if (std::exchange(versions_[id], version) != version) ends_[id] = now + wait_;
+      if (std::exchange(versions_[id], version) != version && !settled) ends_[id] = clock.Steady() + wait_;
     }
   }
 
-  // Returns whether any wait has ended.
+  // Returns whether any wait has ended. `now` is by the steady clock.
   bool EndWaits(Micros now) {
     return std::erase_if(ends_, [now](const auto& entry) { return entry.second <= now; }) > 0;
   }

@@ -43,7 +43,7 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plan
   } else if (catalog != catalog_) {
     catalog_ = std::move(catalog);
     plans_.resize(catalog_->host_count());
-    holder_changes_.Follow(*catalog_, clock_.Steady());
+    holder_changes_.Follow(*catalog_, clock_);
     ResetLimits();
   }
   for (; !changed.empty(); changed.erase(changed.begin())) {

@@ -84,6 +84,18 @@ TEST_F(Holders, APathHasOneAndNoneForAMinuteAfterAChange) {
   EXPECT_EQ(HoldersAfter(0), "caller") << "other changes of the catalog stop nothing";
 }
 
+TEST(HolderChanges, ANewLeaderWaitsAgainUnlessTheCatalogIsOld) {
+  const ManualClock clock(kHour);
+  for (const Micros age : {2 * kMinute, 11 * kMinute}) {
+    pb::Catalog catalog = SmallCatalog(2);
+    catalog.mutable_hosts(1)->set_holder_version(2);
+    catalog.mutable_applied()->set_seconds((clock.Now() - age) / kSecond);
+    HolderChanges changes(PlanBoard::kFreshness);
+    changes.Follow(Catalog(catalog), clock);
+    EXPECT_EQ(changes.Waiting().count(1), age == 2 * kMinute ? 1 : 0);
+  }
+}
+
 TEST_F(Holders, ACallerKeepsToPausesAndToTheExemptionsOfBothEnds) {
   Declare(true, 0);
   for (const char* service : {"s0", "s1"}) {
