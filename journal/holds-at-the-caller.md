@@ -1,0 +1,45 @@
+# Holds at the caller
+
+**Problem.** Only a server's agent held replies, so a managed database or an appliance got no `waits` and no `depends`. With two such hosts among six, blast radii had 21 of 62 true pairs.
+Release 0.3.0 had held replies at callers too, and that was removed because the server's agent couldn't count those holds. So the new holds had to come with an argument for each promise.
+
+## The argument
+
+Call a *path* one host's calls to one instance.
+
+1. **One holder.** The catalog says of each host whether it has an agent. If so, that agent holds its instances' exchanges, and no caller does. If not, each caller holds its own paths, and an agent that runs there all the same holds nothing.
+   The leader cuts every plan to this, whatever a shard with an older catalog asks. A crash changes no holder, so no exchange is held twice.
+2. **The instance's 2%.** Each caller keeps the server's own kind of account, on its own calls. No call is in two accounts. Within a clock minute counts only grow, so if each holder was within 2% at its last hold, the sum is within 2% now.
+3. **Not the sliding 60 s.** One caller's old holds can outlast the calls that paid for them while another caller holds. The credit bounds that: in any stretch a caller's address holds at most 2% of its calls, plus four. The promise says so.
+4. **The caller's 2% and 5 ms.** The hold is also charged as one request to the instance for which the calling process has answered. That account then makes no such hold for ten longest requests. It makes none while a held request of its own is unanswered, and
+   doesn't hold an answer whose request was open during one. So a request that is answered within a second meets one hold by its own agent.
+5. **A change of holder.** Nobody holds the host's exchanges for 63.4 s: the life of a plan, an account's memory and a second. So no minute of either kind has holds by both.
+6. **The coin.** Two accounts have two locks. The caller's is asked before the trial and again after it, for a sham as for a mark, and a refusal voids either.
+
+## Options
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Who is the holder? | The callers, whenever the server's agent is silent | No setting is needed. But each crash of an agent is then two changes of holder, and an agent that is cut off goes on earning from the same requests. A first rollout on ten hosts would also delay calls to all the others |
+| | **As the catalog says** | Chosen. It changes only when an operator wants it to |
+| How does it change? | The new holder starts with an empty account | Keeps the clock minute with no wait, but needs each agent to know of a change that it may have slept through |
+| | A time in the catalog, which agents obey | Rests on every host's clock, and agents of 0.5.0 would ignore it |
+| | **The leader waits by its steady clock** | Chosen. The catalog has only the version of the change |
+| Which callees does a plan list? | All with no agent, so that accounts earn early | 500 such instances on 1,000 hosts make 30 MB of plans |
+| | **Those that a test wants** | Chosen. The first hold comes 50 calls later |
+| A process that has answered for no instance | Hold nothing | Loses workers with a metrics port, and PHP behind a Unix socket |
+| | **Charge the path alone** | Chosen. It is what the server's agent would have done |
+| The record | A new table | Not needed. An outbound channel already had trials, from 0.3.0. Resolving turns them into the server's form, so no test knows who held |
+
+## What the promises don't allow
+
+**A callee that is too quiet.** We had hoped that the caller's budget could pay for holds on a callee with under 50 requests a minute. But the first promise is about the requests as their clients see them, whoever holds. One hold is over 2% of such a minute, so it was not built.
+
+**An address that several instances share,** since the caller can't tell whose 2% it spends. **A router that only forwards** keeps no flows, and holds nothing. A proxy is a caller like any other.
+
+**A name under `outside`** is no service, and has no channel that a test could read. To be proved, it must be listed as a host with `agent: false`.
+
+## A wrong guess
+
+At first every new leader waited again for each host that had ever changed holder. A fault run of 330 s with 110 faults then had no hold by any caller, since no leader lasted 63 s. It passed, and showed nothing.
+Now a new leader waits only if the catalog was applied in the last ten minutes, and the fault checker starts with the callers holding.
