@@ -75,7 +75,7 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
     if (is_own) call->patience = blocked ? sleep.deadline - sleep.began : 0;
     thread.TakeUp(input, SoleAfter(sleep, roused, blocked || (is_own && sleep.inside && sleep.IsPoll())));
     thread.rested = false;
-    input->awaited_until = thread.first_deadline;
+    input->awaited_until = is_go_ ? thread.first_deadline : std::min(sleep.deadline, FirstTimer());
   } else if (thread.input != input) {
     thread.TakeUp(input);
     thread.rested = false;
@@ -86,6 +86,7 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
   }
 
   const Nanos watchdog = input->request->watchdog > input->arrived ? input->request->watchdog : kNever;
+  input->awaited_until = std::min(input->awaited_until, watchdog);
   if (read.goroutine != 0) {
     // Go has no read that doesn't block. Its deadline is among the process's timers, and can't be told.
     const bool found_empty = std::exchange(static_cast<Goroutine&>(actor).awaited, 0) == read.object;

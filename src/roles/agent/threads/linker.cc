@@ -57,7 +57,7 @@ void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
     reply->ground = reply->came_at_once ? Ground::kNone : ground;
     reply->rested = rested;
     ground = std::min(ground, reply->call.ground);
-    rested |= reply->call.rested;
+    rested = true;  // a later call may have joined a job that had begun before
   }
 }
 

@@ -344,6 +344,16 @@ TEST_F(LoopTest, AStrongLaterStepDoesNotMendAWeakOne) {
   EXPECT_EQ(WitnessOf(kC), kReleased);
 }
 
+TEST_F(LoopTest, ALaterCallMayAbsorbADelayThatATimeoutEnds) {
+  PlayUntilTheWork(100);
+  Send(kMain, kC);
+  Loop();
+  Pass(150);
+  Receive(kMain, kC);
+  EXPECT_EQ(AnswerAfter(0), kLinked);
+  EXPECT_EQ(WitnessOf(kC), kReleased);
+}
+
 TEST_F(LoopTest, ALaterReplyThatComesAtOnceIsNothingNew) {
   PlayUntilTheWork();
   Send(kMain, kC);
