@@ -13,8 +13,8 @@ So something else must show that the answer would not have left without the repl
 It doesn't say why, as `waits` doesn't. The code may need the reply, the answer may need the thread that is blocked on it, or a loop may sleep until the reply or a far tick wakes it.
 It says nothing of one coin: a released mark always resumes late. So the witness carries the argument, and the coin checks the parts that are shorter than a hold.
 
-The way from a reply to the answer is a chain of **steps**. Each leads from one reply to the next send, which is a later call or the answer. A later call's reply can't come before its call, so it is enough
-that each step has one of three grounds. The chain must also end at the answer of the request that the call was made for.
+The way from a reply to the answer is a chain of **steps**. Each leads from one reply to the next send, which is a later call or the answer. A later call's reply can't come before its call. Each
+step needs one of three grounds. The chain must also end at the answer of the request that the call was made for.
 
 ### 1. Alone
 
@@ -51,11 +51,11 @@ Both this ground and a long run inside a job lapse for 10 s whenever any request
 
 ### Sleeps that absorb a delay
 
-A ground shows that a late reply makes the next send late, until some timeout ends the wait. A later sleep can absorb that much, if it lasts until a fixed time or until a parallel call ends.
+A ground shows that a late reply makes the next send late, until some timeout ends the wait. A later sleep can absorb that much, if it lasts until a fixed time or until a parallel call ends. So can a later call that joins a job which had begun before.
 So one of these must hold as well:
 
-- At no step from the reply to the answer did the work sleep, except for a lock or for the next reply.
-- No timeout could have ended the wait until 5 ms after the answer. For a thread that blocks on a socket, that is its own deadline and the request's watchdogs. Otherwise it is the first deadline of the whole process.
+- The reply's step leads straight to the answer, and its work slept for nothing but a lock.
+- No timeout could have ended the wait until 5 ms after the answer. Those are the deadlines of the threads that the reply woke, the timerfds, and the request's watchdogs. In Go it is the first deadline of the whole process.
 
 In the second case, program order needs no ground for the later steps. A delay that is shorter than the later sleep may then not show, but a callee that hangs does.
 
@@ -69,11 +69,14 @@ In the second case, program order needs no ground for the later steps. A delay t
 6. **In Go, `nanosleep` is the runtime's.** A thread that does so for a third of its sleeps and has never used a socket is taken for the monitor thread, and passed over.
 7. **The reply's wake-up is the one within 0.3 ms of its arrival.** Another may fall there by chance, but not again and again.
 
+8. **A timeout is a deadline of the waiting threads, or one that the request was seen to set.** A watchdog that already sleeps for an earlier request hides this one's.
+9. **The delay reaches the client.** A timeout here and a padded answer at the caller are two processes' business, and no row shows both.
+
 `kLinked` and `closed` assume much more, and prove nothing alone. `kIgnored` is exact but for the link from the call to its request.
 
 ## What each rule gains
 
-The lab in `tests/threads` recorded 145 true cells and 35 false ones on 21 runtimes, after the last change of a rule. The machine's load was over twice its cores. The same events were then linked with one rule left out at a time.
+The lab in `tests/threads` recorded 145 true cells and 35 false ones on 21 runtimes. One rule came later: that a later call may absorb a delay. It costs the last calls nothing, and costs Go's earlier calls a fifth to over half of their releases, since that service has a tick every 100 ms. The machine's load was over twice its cores. The same events were then linked with one rule left out at a time.
 "Released" is the mean over the true cells, for a request's last call and for the one before it. Cells with two parallel calls can reach only half.
 
 | Left out | Released, % | Wrongly released, of 4,691 | Scenes with over 5% wrong |

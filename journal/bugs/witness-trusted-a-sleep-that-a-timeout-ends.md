@@ -9,6 +9,10 @@ All 26 false scenes had a reply that made the answer later by accident. None had
 **Fix.** Each step says whether its work slept. If one did, no timeout may have been due before the answer. `SO_RCVTIMEO` is now read from the socket. None of the review's ten such scenes has a release, and two are in the lab.
 Go's naps after a blocked call fell from about 80% released to 44%.
 
+**The first fix exempted the sleep for a later call's reply,** and the review then got a false edge from Node: start a job at C, call B with a timeout of 100 ms, and wait 150 ms for the job.
+A later call now counts as a sleep, and that scene has no release. Its replies are still linked. Making them unknown where the request had set the timer itself was tried and dropped:
+it caught 41 of 125, because an earlier request's timer hides the next, and it cost Go's true cells up to a fifth of their links.
+
 **The same review found three guesses that were never checked:**
 
 | The guess | What broke it | Now |

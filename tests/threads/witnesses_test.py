@@ -45,7 +45,7 @@ class WitnessesTest(unittest.TestCase):
         self.check("go-http", {"light-0": 0.2}, "forget timer compute")
 
     def test_go_with_calls_in_the_handler(self) -> None:
-        self.check("go-direct", {"busy-5": 0.3}, "timer optional padded")
+        self.check("go-direct", {"busy-5": 0.5}, "timer optional padded", callees="B")
 
     def test_node(self) -> None:
         self.check("node", {"light-0": 0.2, "light-20": 0.05}, "timer commit compute")

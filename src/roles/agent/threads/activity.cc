@@ -207,7 +207,8 @@ void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
     return;
   }
 
-  if (input && sleep.began < input->arrived && !polls_lock) input->awaited_until = std::min(input->awaited_until, sleep.deadline);
+  if (input && sleep.began < input->arrived && !polls_lock)
+    input->awaited_until = std::min(input->awaited_until, sleep.deadline);
   const bool again = input == thread.input && thread.was_sole.until != 0;
   const bool sole = GroundOf(waker, waker, now) != Ground::kNone && (again || sleep.began < input->arrived) &&
                     sleep.deadline > input->arrived + kTimerMargin;

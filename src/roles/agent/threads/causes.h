@@ -93,7 +93,7 @@ struct Input {
   // What the walk back from an answer found.
   bool linked = false;
   Ground ground = Ground::kNone;
-  bool rested = false;  // between it and the answer, if only for a later reply
+  bool rested = false;   // between it and the answer, if only for a later reply
   bool strayed = false;  // it led to another request's answer, so its call may be that one's
 };
 
