@@ -63,3 +63,36 @@ The first row is the brief's design. Its agent writes nothing but swaps, so the 
 | Holders report about 64 requests a second of each instance, held or not | The law needs unheld requests. Learning from the exporter's SYNs would miss pools, and mix each client's round trip into the lag. Learning from the trials alone would have a fiftieth of the samples |
 | A Kalman filter for each holder | A quiet holder has a connection in minutes, and a busy one hundreds in a span. The filter weighs both rightly, and is causal |
 | A `dedicated` host is tested by the swap too, and the mapper derives `calls` | A plain hold would be sound there, and four times as quick. But its evidence would be void as soon as the declaration is, and this way one test serves both |
+
+## Results
+
+The simulated meshes are `ripplemesh generate --services 120 --hosts 45 --rate 30000 --pooling 0.1 --clock-offset-ms 2`, run by `simulate --exporters --seconds 3600`. Constants were chosen on seed 1.
+
+| seed | due calls | driven after an hour | on calm hosts | claims | of which are calls | false |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 262 | 56.5% | | 167 | 162 | 0 |
+| 7 | 303 | 52.1% | 51.2% | 173 | 164 | 0 |
+| 8 | 320 | 60.9% | 63.4% | 230 | 212 | 0 |
+
+The other claims are all true `reaches`. The holds took 1% of the budget. The aim was 60%, and is missed. 570 claims bound the false rate only to about 0.5%, so the promised 1 in 10,000 rests on the argument.
+
+| other runs | result |
+| --- | --- |
+| Seed 7, with 85% of links pooled | 11.9%, since a pooled call has no start time |
+| Seed 7, `--placebo` | No claim, in 25,000 holds |
+| `meshes/swap-traps.json`, an hour | 9 true claims, and none false |
+| Seed 7, baselines at their default thresholds, 15 minutes | `nsdminer` finds 78% with 228 false of 511, `orion` 66% with 281 of 590, and `windows` 11% with 1 of 35 |
+| Real processes and softflowd, `tests/exports/mesh.json` | All 4 `drives` within 2 minutes, from 620 holds. There the holder and the exporter share a clock |
+
+## What was tried
+
+All on seed 1.
+
+| change | due calls driven | kept |
+| --- | --- | --- |
+| One lag law for all of a connection's requests | 14% after 15 minutes | No. A handshake and the request after it have different lags, and the mixture is blunt |
+| A law for each turn of a connection, and holds only from the turn that tells most | 36% after 15 minutes, and 41% after an hour, with hosts at rest for 44% of the time. On calm hosts 66%, from 700,000 holds | Yes |
+| At most one hold a second on each instance | 52% to 55% after an hour, still with many rests | Yes |
+| No holds for a test that could not finish in about its age | 56.5%, with a third of the holds, and 6% at rest | Yes |
+| Five times as patient, with shorter holds that yield to other rules | 59%, with twice the holds | No. Runs differ by about as much |
+| Bets also where requests only move calls, and add none | 55% | No |
