@@ -195,7 +195,7 @@ TEST(Depends, StaysWhileOnlySlowRequestsWait) {
   EXPECT_THAT(MapInShards(mesh, 21 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
 }
 
-TEST(Depends, LendsItsProofToNoWaitAndStoresEachStep) {
+TEST(Depends, RestsOnNoOtherTestAndStoresEachStep) {
   const Outcome outcome =
       MapInShards(OnlyScenes("meshes/pulse-traps-intervals.json", {"long-chain"}), 30 * kMinute);
   EXPECT_THAT(outcome.Edges("depends"), Contains("long-chain-a depends long-chain-x"));

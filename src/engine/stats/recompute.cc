@@ -41,9 +41,9 @@ double RecomputeStatistic(const pb::TestRecord& record) {
   }
   if (record.parts().empty() && !record.grounds().empty()) return 0;
   if (record.parts().empty()) throw Error("experiment {} has no evidence", record.experiment());
-  const bool has_steps =
-      (record.kind() == "depends" && record.format() >= kFirstFormatWithSteps) ||
-      (record.kind() == "waits" && record.format() >= kFirstFormatWithLinks && record.parts(0).weight() == 0);
+  const bool has_steps = (record.kind() == "depends" && record.format() >= kFirstFormatWithSteps) ||
+                         ((record.kind() == "waits" || record.kind() == "calls") &&
+                          record.format() >= kFirstFormatWithLinks && record.parts(0).weight() == 0);
   if (has_steps && record.outcome() == "confirmed") CheckSteps(record);
   constexpr double kRounding = 1e-6;
   std::vector<WeightedStatistic> weighted;

@@ -91,7 +91,11 @@ void Ledger::Add(const pb::Evidence& evidence, HostId host, Micros at, const Cla
 void Ledger::AddProofOfWait(ClaimKey key, pb::TestRecord record, Micros at, const Claims& claims) {
   // No call is tested over a Unix socket, or from a process that services share.
   const ClaimKey call = WithKind(key, ClaimKind::kCalls);
-  if (claims.Published(call) == nullptr && !questions_.contains(call)) return;
+  if (const auto open = questions_.find(call); open != questions_.end()) {
+    open->second.proof = record;
+  } else if (claims.Published(call) == nullptr) {
+    return;
+  }
   Question& question = questions_.try_emplace(key, Question{.opened = at}).first->second;
   question.last_heard = at;
   question.proof = std::move(record);

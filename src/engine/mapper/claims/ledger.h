@@ -21,8 +21,8 @@ class Ledger {
 
   // `host` may be kNoHost. No trial may be added twice to the same claim, input, output and reading.
   void Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims);
-  // The proof that a service depends directly on another is also the proof of that `waits`, which is
-  // published once the call is. `record` is that proof's.
+  // The proof that a service depends directly on another also proves that `waits`, and the call if its test
+  // is still open. `record` is that proof's.
   void AddProofOfWait(ClaimKey key, pb::TestRecord record, Micros at, const Claims& claims);
   void Conclude(const Catalog& catalog, Micros now, Claims& claims, std::vector<pb::TestRecord>& records);
   // Drops the questions that have had no evidence for a day, and those that have only lost for hours. If they
@@ -70,7 +70,7 @@ class Ledger {
     uint32_t lag_us = 0;
     float calls_per_request = 0;
     float all_calls_per_request = 0;
-    std::optional<pb::TestRecord> proof;  // of a wait, in place of the parts. It is not saved
+    std::optional<pb::TestRecord> proof;  // in place of the parts. It is not saved
     double statistic = 0;
     bool changed = true;
   };
