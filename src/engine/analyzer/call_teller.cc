@@ -78,7 +78,9 @@ void CallTeller::AddCalls(const HostSpan& span, const std::vector<ServiceId>& he
     if (other.inbound && other.peer != kNoHost) continue;
     Link& link = Note(other.inbound ? nobody : CallersOf(other, span, here), other.service, span.span);
     const bool is_idle = other.kind == OtherTraffic::Kind::kOpen && span.sensor != Sensor::kConnections;
-    if (other.doubt == Doubt::kNoMessage || is_idle) continue;
+    // The agent's own connections are among these, since it lists none of their messages.
+    const bool is_silent = other.silent > 0 && other.silent == other.count;
+    if (other.doubt == Doubt::kNoMessage || is_idle || is_silent) continue;
     link.called = span.span;
     link.uncounted |=
         !other.inbound && other.service != kNoService && other.kind != OtherTraffic::Kind::kProbe;

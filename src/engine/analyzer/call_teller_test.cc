@@ -25,5 +25,17 @@ TEST(CallTeller, AnUnlistedProgramMayPassOnCallsWhereUnixSocketsAreNotWatched) {
   EXPECT_FALSE(leaves_catalog(true));
 }
 
+TEST(CallTeller, AConnectionThatCarriesNoMessageLeadsNowhere) {
+  for (const uint32_t silent : {0, 1}) {
+    const HostSpan span{.host = kApp,
+                        .span = kFirstSpan,
+                        .sensor = Sensor::kOwners,
+                        .owners = {{}},
+                        .other = {{.kind = OtherTraffic::Kind::kOutside, .count = 1, .silent = silent}}};
+    const pb::HostCalls told = CallTeller().Add(Catalog(TestCatalog()), span).value();
+    EXPECT_EQ(told.calls(0).quiet_spans(0) == 0, silent == 0);
+  }
+}
+
 }  // namespace
 }  // namespace ripplemap

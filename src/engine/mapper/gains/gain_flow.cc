@@ -134,7 +134,7 @@ GainFlow::Flow GainFlow::Through(ServiceId id, ServiceId callee, const Link& lin
                         (calls.possible / sample.requests + ErrorOf(calls.possible, sample.requests, most));
     const double low =
         std::min(scale, 1.0) * (calls.sure / sample.requests - ErrorOf(calls.sure, sample.requests, most));
-    out.high += std::min(some.high * most * std::max(scale, 1.0), high * std::max(some.high, group));
+    out.high += std::min(some.high * most * std::max(scale, kDriftOfMix), high * std::max(some.high, group));
     out.estimate += some.estimate * scale * calls.likely / sample.requests;
     out.low += std::max(low * std::max(some.low, group) - most * std::max(group - some.low, 0.0), 0.0);
     out.most_likely +=
