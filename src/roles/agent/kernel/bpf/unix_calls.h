@@ -3,6 +3,7 @@
 #pragma once
 
 #include "roles/agent/kernel/bpf/owner.h"
+#include "roles/agent/kernel/bpf/unix_listeners.h"
 
 DEFINE_MAP(unix_ends, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUnixEnds, struct UnixKey, struct UnixCount);
 // The listeners that have answered. Writing to any other, as to a log, is no call.
@@ -20,15 +21,6 @@ RIPPLE_INLINE void CountUnixMessage(const struct UnixKey* key, const struct unix
   bpf_probe_read_kernel(first.path, bytes, name->name[0].sun_path);
   first.path_bytes = bytes;
   bpf_map_update_elem(&unix_ends, key, &first, BPF_NOEXIST);
-}
-
-// An accepted socket has its listener's name. A client may have bound one of its own, and is then in the
-// kernel's table of paths, or in the upper half of its table of sockets, which is for abstract names.
-RIPPLE_INLINE const struct unix_address* ListenersName(const struct sock* sk) {
-  enum { kFirstAbstractBucket = 256 };
-  const bool is_bound = BPF_CORE_READ(sk, __sk_common.skc_bind_node.pprev) ||
-                        BPF_CORE_READ(sk, __sk_common.skc_hash) >= kFirstAbstractBucket;
-  return is_bound ? NULL : BPF_CORE_READ((const struct unix_sock*)sk, addr);
 }
 
 // Linux has this tracepoint from 6.3 on. It skips every task that is not of this host or its watched

@@ -106,6 +106,8 @@ struct pt_regs___arm64 {
 
 #pragma clang attribute pop
 
+#include "roles/agent/kernel/bpf/unix_listeners.h"
+
 enum { kFamilyUnix = 1, kFamilyV4 = 2, kFamilyV6 = 10, kDatagramSocket = 2, kTcp = 6, kUdp = 17 };
 enum { kFileTypeBits = 0170000, kFifo = 0010000, kPeek = 2, kWouldBlock = -11, kReceiveIsShut = 1 };
 enum { kInterruptible = 1, kUninterruptible = 2, kDead = 0x80 };
@@ -183,15 +185,6 @@ struct Target {
   enum SocketKind kind;
 };
 
-// An accepted socket has its listener's name. A client may have bound one of its own, and is then in the
-// kernel's table of paths, or in the upper half of its table of sockets, which is for abstract names.
-static __always_inline bool HasListenersName(const struct sock* socket) {
-  enum { kFirstAbstractBucket = 256 };
-  return BPF_CORE_READ((const struct unix_sock*)socket, addr) &&
-         !BPF_CORE_READ(socket, __sk_common.skc_bind_node.pprev) &&
-         BPF_CORE_READ(socket, __sk_common.skc_hash) < kFirstAbstractBucket;
-}
-
 static __always_inline uint64_t InodeOf(const struct sock* socket) {
   return BPF_CORE_READ(socket, sk_socket, file, f_inode, i_ino);
 }
@@ -216,8 +209,8 @@ static __always_inline struct Target TargetOf(struct task_struct* task, uint32_t
   const uint16_t family = BPF_CORE_READ(socket, __sk_common.skc_family);
   if (family == kFamilyUnix) {
     const struct sock* peer = BPF_CORE_READ((const struct unix_sock*)socket, peer);
-    const bool serves = HasListenersName(socket);
-    if (BPF_CORE_READ(socket, sk_type) == kDatagramSocket || !(serves || HasListenersName(peer)))
+    const bool serves = ListenersName(socket);
+    if (BPF_CORE_READ(socket, sk_type) == kDatagramSocket || !(serves || ListenersName(peer)))
       return (struct Target){writing ? InodeOf(peer) : number};
     target.kind = serves ? kUnixServer : kUnixClient;
     return target;
