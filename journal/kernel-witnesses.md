@@ -51,13 +51,13 @@ Both this ground and a long run inside a job lapse for 10 s whenever any request
 
 ### Sleeps that absorb a delay
 
-A ground shows that a late reply makes the next send late, until some timeout ends the wait. A later sleep can absorb that much, if it lasts until a fixed time or until a parallel call ends. So can a later call that joins a job which had begun before.
-So one of these must hold as well:
+A ground shows that a late reply makes the next send late, until some timeout ends the wait. What follows may absorb that delay, so both of these must hold as well:
 
-- The reply's step leads straight to the answer, and its work slept for nothing but a lock.
-- No timeout could have ended the wait until 5 ms after the answer. Those are the deadlines of the threads that the reply woke, the timerfds, and the request's watchdogs. In Go it is the first deadline of the whole process.
+- **The work never rested** between the reply and the answer. A rest is any sleep of over 0.3 ms, but for a lock's short timed wait, a later call's reply, or a nap that passes delays on.
+  A nap that pads an answer to a fixed time is shorter when its reply is later. So each pair of naps at one place whose replies differ by 2 ms votes, and a place is trusted once such votes are clearly outnumbered.
+- **If a later call follows,** it may join a job that had begun before. So no timeout could have ended the wait until 5 ms after the answer. Those are the deadlines of the threads that the reply woke, the timerfds, and the request's watchdogs. In Go it is the first deadline of the whole process.
 
-In the second case, program order needs no ground for the later steps. A delay that is shorter than the later sleep may then not show, but a callee that hangs does.
+With so distant a timeout, program order needs no ground for the later steps.
 
 ## What it assumes
 
@@ -70,13 +70,15 @@ In the second case, program order needs no ground for the later steps. A delay t
 7. **The reply's wake-up is the one within 0.3 ms of its arrival.** Another may fall there by chance, but not again and again.
 
 8. **A timeout is a deadline of the waiting threads, or one that the request was seen to set.** A watchdog that already sleeps for an earlier request hides this one's.
-9. **The delay reaches the client.** A timeout here and a padded answer at the caller are two processes' business, and no row shows both.
+9. **Naps at one place are of one kind.** An event loop has only one place, and padding to a random time looks like a nap of random length.
+10. **A later call that absorbs a delay does so in the process that has the timeout.** If it is a caller's, no row shows both.
 
 `kLinked` and `closed` assume much more, and prove nothing alone. `kIgnored` is exact but for the link from the call to its request.
 
 ## What each rule gains
 
-The lab in `tests/threads` recorded 145 true cells and 35 false ones on 21 runtimes. One rule came later: that a later call may absorb a delay. It costs the last calls nothing, and costs Go's earlier calls a fifth to over half of their releases, since that service has a tick every 100 ms. The machine's load was over twice its cores. The same events were then linked with one rule left out at a time.
+The lab in `tests/threads` recorded 145 true cells and 35 false ones on 21 runtimes. Two rules came later, and bring the first row to 63.1 and 52.2, with none wrong. That a later call may absorb a delay costs Go's earlier calls a fifth to over half of their releases, since that service has a tick every 100 ms.
+That no rest is allowed costs threads in Python about a tenth, and naps much of a cell's 100 requests, in which they must first be learned. The machine's load was over twice its cores. The same events were then linked with one rule left out at a time.
 "Released" is the mean over the true cells, for a request's last call and for the one before it. Cells with two parallel calls can reach only half.
 
 | Left out | Released, % | Wrongly released, of 4,691 | Scenes with over 5% wrong |

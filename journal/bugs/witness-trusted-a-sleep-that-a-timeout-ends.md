@@ -13,6 +13,10 @@ Go's naps after a blocked call fell from about 80% released to 44%.
 A later call now counts as a sleep, and that scene has no release. Its replies are still linked. Making them unknown where the request had set the timer itself was tried and dropped:
 it caught 41 of 125, because an earlier request's timer hides the next, and it cost Go's true cells up to a fifth of their links.
 
+**It also let a sleep pass if no timeout was known,** since a hang would then show. That gave two more false edges: a watchdog whose timer was never seen, and a padding client above a service with a timeout. It also gave a gain of 1 where the truth was 0.
+A way that rests is now never released. Refusing every nap would lose each service whose work is a sleep, so naps are trusted where they are seen not to shrink when the reply is later.
+The first form of that test compared the ends of the naps, and let pipelined requests vote: it still released a quarter of a padded service's calls. The last form released none in five padded scenes.
+
 **The same review found three guesses that were never checked:**
 
 | The guess | What broke it | Now |

@@ -31,6 +31,8 @@ WORK = [
     Cell("parallel-5", "parallel", 5, 25, (2, 12), (2, 12)),
 ]
 BESIDE = [Cell("beside-10", "beside", 10, 20)]
+# Replies of unequal length soon show that a nap passes delays on.
+UNEVEN_NAP = Cell("uneven-nap", "nap", 20, 25, (2, 30))
 TRUE = WAITS + WORK + BESIDE
 
 
@@ -86,7 +88,7 @@ RUNTIMES = {
     "go-http": Runtime(["./server http"], TRUE + no_wait("forget timer compute"), GO_BUILD),
     "go-direct": Runtime(["./server direct"], TRUE + no_wait("forget timer") + SLACK, GO_BUILD),
     "grpc": Runtime(["./server grpc-server", "./server grpc-client"], TRUE, GO_BUILD),
-    "gunicorn": Runtime([GUNICORN], TRUE + no_wait("forget timer")),
+    "gunicorn": Runtime([GUNICORN], [*TRUE, UNEVEN_NAP, *no_wait("forget timer")]),
     "gunicorn-tls": Runtime([f"env CALL_BY_TLS=1 {GUNICORN}"], WAITS),
     "gunicorn-grpc": Runtime(
         ["./server grpc-server", f"env CALL_BY_GRPC=1 {GUNICORN}"], WAITS + WORK, GO_BUILD

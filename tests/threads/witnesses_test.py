@@ -36,7 +36,7 @@ class WitnessesTest(unittest.TestCase):
             self.assertLessEqual(score.misplaced, score.calls["B"] // 2 if runtime == "consumer" else 2, name)
 
     def test_python_threads(self) -> None:
-        self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.6, "parallel-5": 0.05}, "timer")
+        self.check("gunicorn", {"busy-5": 0.6, "uneven-nap": 0.4, "parallel-5": 0.05}, "timer")
 
     def test_java_with_a_client_whose_own_threads_read(self) -> None:
         self.check("java-sync", {"light-20": 0.1}, "timer single any")

@@ -169,12 +169,13 @@ void Activity::Wake(const ThreadEvent& event) {
     NoteSleep(thread, thread.sleep);
     thread.sole = {};
   }
+  const bool had_rested = thread.rested;
   thread.rested |= now - thread.sleep.began > kSameMoment && !thread.sleep.PollsLock();
   if (waker != nullptr) {
     WakeByThread(thread, *waker, now);
   } else if (const Timer* timer = DueTimer(thread, now)) {
     if (!thread.sleep.inside && timer->input != thread.input) thread.TakeUp(timer->input);
-    thread.rested |= !thread.sleep.PollsLock();
+    thread.rested = had_rested || (!thread.sleep.PollsLock() && !NapPassesDelayOn(thread, *timer, now));
     burst_.rested |= thread.rested;
   } else {
     thread.first_deadline = std::min(deadlines_.empty() ? kNever : *deadlines_.begin(), FirstTimer());
@@ -223,6 +224,19 @@ void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
   thread.TakeUp(input, SoleAfter(sleep, now, in_job));
   thread.woken_from = sleep.stack;
   if (in_job && thread.handles) thread.handles->reader_blocked = true;
+}
+
+bool Activity::NapPassesDelayOn(const Thread& thread, const Timer& timer, Nanos now) {
+  Input* reply = thread.input.get();
+  // A loop's timer is surely the reply's only if nothing else has happened since.
+  const bool is_its_own = thread.sleep.inside || (IsAlone(now) && burst_.input == thread.input);
+  if (!IsOpen(RequestOf(thread.input)) || reply->depth == 0 || !is_its_own) return false;
+  if (first_napper_ == 0) first_napper_ = thread.least_deep;
+  Naps& naps = (*naps_)[{first_napper_, thread.sleep.inside ? thread.least_deep - thread.sleep.stack : 0}];
+  if (++reply->naps == 1)
+    naps.Add(reply->arrived - reply->request->first_called, timer.deadline - reply->arrived);
+  // A loop may take the last millisecond apart. More naps are a poll for something else.
+  return reply->naps <= 2 && naps.PassDelaysOn();
 }
 
 const Activity::Timer* Activity::DueTimer(const Thread& thread, Nanos now) const {

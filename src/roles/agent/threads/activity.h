@@ -18,7 +18,8 @@
 // - In program order. The sender read the request, made the call, slept on the call's socket alone, and has
 //   never left its job. Others may then work for the request too, unless it has had them set a timer.
 //
-// A sleep between the input and the send may absorb a delay, so each step says whether it had one.
+// A sleep between the input and the send may absorb a delay, so each step says whether it had one. Locks
+// and the naps that naps.h trusts don't count.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -29,6 +30,7 @@
 
 #include "roles/agent/threads/bpf/events.h"
 #include "roles/agent/threads/causes.h"
+#include "roles/agent/threads/naps.h"
 
 namespace ripplemap::threads {
 
@@ -43,6 +45,8 @@ struct Call {
 // Each method takes the event that it is about. Events must come in order, with none missing.
 class Activity {
  public:
+  explicit Activity(std::shared_ptr<NapsByPlace> naps) : naps_(std::move(naps)) {}
+
   static uint64_t ActorOf(const ThreadEvent& event) {
     return event.goroutine != 0 ? event.goroutine : event.thread;
   }
@@ -160,6 +164,7 @@ class Activity {
   void Wake(const ThreadEvent& event);
   void WakeByThread(Thread& thread, const Thread& waker, Nanos now);
 
+  bool NapPassesDelayOn(const Thread& thread, const Timer& timer, Nanos now);
   const Timer* DueTimer(const Thread& thread, Nanos now) const;
   bool IsAlone(Nanos until) const { return until < burst_.until && burst_.stirrings == 0; }
   void SetTimer(const ThreadEvent& event);
@@ -176,6 +181,8 @@ class Activity {
       pipes_;                                    // that it writes, with the last writer's input
   absl::flat_hash_map<uint64_t, Timer> timers_;  // that belong to no sleep
   absl::btree_multiset<Nanos> deadlines_;        // of the sleeping threads
+  std::shared_ptr<NapsByPlace> naps_;
+  uint64_t first_napper_ = 0;  // its idle place
   std::vector<const Thread*> awake_;
   Burst burst_;
   Nanos asleep_since_ = 0;

@@ -30,6 +30,7 @@ struct Request {
   uint64_t reader = 0;   // the thread or goroutine
   Nanos usual_wait = 0;  // of a delivery: for the earlier messages on its connection
   bool has_calls = false;
+  Nanos first_called = 0;
   bool abandoned = false;       // no answer can follow
   bool muddled = false;         // another request may have overlapped it, or events were lost
   bool reader_blocked = false;  // its reader has slept for a call
@@ -71,7 +72,7 @@ enum class Ground : uint8_t {
 struct Step {
   std::shared_ptr<Input> input;  // may be null
   Ground ground = Ground::kNone;
-  // The work on the input slept before the send. If that was until a fixed time, a late input would not show.
+  // The work on the input slept before the send, in a way that may hide a late input.
   bool rested = false;
 };
 
@@ -85,6 +86,7 @@ struct Input {
 
   Nanos deadline = 0;       // of that sleep, or of the request's watchdog
   Nanos awaited_until = 0;  // had it not come, no timer could have let the request go on before then
+  int naps = 0;             // of the work on it
   bool overlapped = false;  // other requests' calls were open on its socket, and may have been answered first
   // It came before the process slept again, so it shares the ground of what set its call off, and has none
   // itself.
@@ -93,7 +95,8 @@ struct Input {
   // What the walk back from an answer found.
   bool linked = false;
   Ground ground = Ground::kNone;
-  bool rested = false;   // between it and the answer, if only for a later reply
+  bool is_last = false;
+  bool rested = false;   // at any step from here on
   bool strayed = false;  // it led to another request's answer, so its call may be that one's
 };
 

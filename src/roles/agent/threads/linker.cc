@@ -48,6 +48,7 @@ void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
   NoteSend(request, now);
   Ground ground = answer.ground;
   bool rested = answer.rested;
+
   for (Input* reply = answer.input.get(); reply != nullptr; reply = reply->call.input.get()) {
     if (reply->request.get() != &request) {
       reply->strayed = true;
@@ -55,9 +56,10 @@ void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
     }
     reply->linked = true;
     reply->ground = reply->came_at_once ? Ground::kNone : ground;
+    reply->is_last = reply == answer.input.get();
     reply->rested = rested;
     ground = std::min(ground, reply->call.ground);
-    rested = true;  // a later call may have joined a job that had begun before
+    rested |= reply->call.rested;
   }
 }
 
@@ -69,10 +71,11 @@ Witness WitnessOf(const Input& reply, Nanos read) {
   }
   if (reply.overlapped && reply.strayed) return Witness::kUnknown;
   const bool in_order = reply.blocked_reader && request.in_program_order;
-  // A later sleep may absorb any delay that a timeout would end.
+  // A later call may join a job that had begun before, and so absorb any delay that a timeout would end.
   const bool is_awaited = reply.awaited_until - kTimerMargin > request.answered;
-  Ground ground = reply.rested && !is_awaited ? Ground::kNone : reply.ground;
+  Ground ground = is_awaited || reply.is_last ? reply.ground : Ground::kNone;
   if (in_order && is_awaited) ground = std::max(ground, Ground::kJob);
+  if (!reply.linked || reply.rested) ground = Ground::kNone;
   if (ground == Ground::kFirm || (ground == Ground::kJob && *request.taken_over < read - kDistrust))
     return Witness::kReleased;
   return reply.linked || in_order ? Witness::kLinked : Witness::kUnknown;
@@ -92,7 +95,10 @@ bool Linker::ControlFrames::Match(const ThreadEvent& event) {
   };
   const bool matches = overhead && is_control(*overhead);
   for (const uint32_t more : kOverheads) {
-    if (!overhead && varies && follows_ping(more) && event.bytes == kPing + more) overhead = more;
+    // A lone ping and its answer are any two messages of one length.
+    if (!overhead && varies && turns && last_bytes == kWindowUpdate + kPing + more &&
+        event.bytes == kPing + more)
+      overhead = more;
   }
   varies |= std::ranges::none_of(kOverheads, is_control);
   last_bytes = event.bytes;
@@ -102,7 +108,7 @@ bool Linker::ControlFrames::Match(const ThreadEvent& event) {
 
 void Linker::Begin(uint16_t place, uint32_t owner) {
   End(place);
-  processes_[place].owner = owner;
+  processes_.emplace(place, Process{.owner = owner, .activity = Activity(naps_)});
 }
 
 void Linker::End(uint16_t place) {
@@ -116,7 +122,7 @@ void Linker::Restart(Process& process) {
   for (const auto& [id, socket] : process.sockets) {
     if (Request* request = OwnRequest(socket.input)) request->muddled = true;
   }
-  process = {.owner = process.owner, .gaps = process.gaps};
+  process = {.owner = process.owner, .gaps = process.gaps, .activity = Activity(naps_)};
 }
 
 void Linker::NoteGaps(uint16_t place, uint32_t gaps) {
@@ -254,7 +260,7 @@ void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send)
   if (request == nullptr) {
     call.step = {};
   } else {
-    request->has_calls = true;
+    if (!std::exchange(request->has_calls, true)) request->first_called = send.time;
     NoteSend(*request, send.time);
   }
 
@@ -355,6 +361,7 @@ void Linker::Close(Process& process, const ThreadEvent& event) {
 
 void Linker::Trim() {
   if (unix_replies_.size() > kMostObjects) unix_replies_ = {};
+  if (naps_->size() > kMostObjects) *naps_ = {};
   const auto size = [](const auto& entry) {
     return entry.second.activity.size() + entry.second.sockets.size();
   };

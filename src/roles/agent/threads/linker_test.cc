@@ -122,19 +122,38 @@ TEST_F(LinkerTest, AHandlerThatSoonGivesUpMayBeQuickerWithoutTheReply) {
   EXPECT_EQ(WitnessOf(kB), kLinked);
 }
 
-TEST_F(LinkerTest, ALaterSleepAbsorbsADelayThatATimeoutEnds) {
-  KeepBusy();
+class NapTest : public LinkerTest {
+ protected:
+  // B takes 3 and 7 ms in turn.
+  Witness PlayWithNaps(double after_quick_ms, double after_slow_ms) {
+    KeepBusy();
+    for (int request = 0; request < 8; ++request) {
+      const bool is_slow = request % 2 == 1;
+      BeginInPool();
+      Send(kMain, kB);
+      Sleep(kMain, kSleepsOnOneFile, kDeep);
+      Pass(is_slow ? 4 : 0);
+      Receive(kMain, kB);
+      Sleep(kMain, kSleepsForTime, kDeep - 500, is_slow ? after_slow_ms : after_quick_ms);
+      Pass(is_slow ? after_slow_ms : after_quick_ms);
+      Wake(kMain);
+      Send(kMain, kClient);
+    }
+    return WitnessOf(kB);
+  }
+};
+
+TEST_F(NapTest, OneOfSomeLengthPassesADelayOn) { EXPECT_EQ(PlayWithNaps(20, 20), kReleased); }
+
+TEST_F(NapTest, OneUntilAFixedTimeAbsorbsIt) { EXPECT_EQ(PlayWithNaps(20, 16), kLinked); }
+
+TEST_F(LinkerTest, TwoMessagesOfAPingsLengthAreNoPing) {
   BeginInPool();
-  Send(kMain, kB);
-  Sleep(kMain, kSleepsOnOneFile, kDeep, 100);
-  Receive(kMain, kB);
-  Block(kMain, kC);
-  Sleep(kMain, kSleepsForTime, kDeep, 200);
-  Pass(200);
-  Wake(kMain);
-  Send(kMain, kClient);
-  EXPECT_EQ(WitnessOf(kB), kLinked);
-  EXPECT_EQ(WitnessOf(kC), kReleased);
+  for (const uint32_t bytes : {100, 46, 46}) {
+    Use(kMain, kSocketSends, kB, bytes);
+    Use(kMain, kSocketReads, kB, 46);
+  }
+  EXPECT_EQ(linker_.Take(INT64_MAX).size(), 3);
 }
 
 TEST_F(LinkerTest, ACallThatLeadsToAnotherHandlersAnswerIsNotIgnored) {
@@ -317,13 +336,19 @@ TEST_F(LoopTest, BesideABusyThreadIsNotReleasedAfterLongWork) {
 }
 
 TEST_F(LoopTest, GoesOnThroughATimerFdThatTheReplySet) {
-  PlayUntilTheWork();
-  Add(kMain, kTimerIsSet, {.instant = now_ + 12'000'000, .object = 77});
-  Loop();
-  Pass(12);
-  Wake(kMain);
-  Add(kMain, kPipeIsRead, {.object = 77});
-  EXPECT_EQ(AnswerAfter(0), kReleased);
+  for (int request = 0; request < 7; ++request) {
+    BeginInLoop();
+    Send(kMain, kB);
+    Loop();
+    Pass(3 * request);
+    Receive(kMain, kB);
+    Add(kMain, kTimerIsSet, {.instant = now_ + 12'000'000, .object = 77});
+    Loop();
+    Pass(12);
+    Wake(kMain);
+    Add(kMain, kPipeIsRead, {.object = 77});
+    EXPECT_EQ(AnswerAfter(0), request < 5 ? kLinked : kReleased);
+  }
 }
 
 TEST_F(LoopTest, AWeakLaterStepWeakensTheEarlierCall) {
