@@ -8,7 +8,8 @@ namespace {
 pb::AgentHealth::Instance Read(const Programs& programs, uint32_t id) {
   const InstanceState counts = programs.instances().Find(id).value_or(Instance{}).state;
   pb::AgentHealth::Instance instance;
-  instance.set_requests(counts.requests);
+  // A call to a host with no agent is no request of this one's, but its hold is this agent's.
+  if ((counts.name.udp & kCalledSocket) == 0) instance.set_requests(counts.requests);
   instance.set_trials(counts.trials);
   instance.set_holds(counts.holds);
   return instance;
@@ -34,13 +35,13 @@ void InstanceCounts::SetPlan(const pb::HostPlan& plan, const std::vector<uint32_
     pb::AgentHealth::Instance& instance = planned[ids[i]] = planned_[ids[i]];
     instance.set_service(plan.instances(i).service());
     instance.set_port(plan.instances(i).listeners(0).port());
-    last_read_.try_emplace(ids[i]);
   }
   planned_ = std::move(planned);
 }
 
 void InstanceCounts::Report(pb::AgentHealth& health) {
   std::erase_if(last_read_, [&](const auto& entry) { return !programs_.instances().Find(entry.first); });
+  for (const uint32_t id : programs_.instances().Keys(kMaxInstances)) last_read_.try_emplace(id);
   for (auto& [id, before] : last_read_) {
     const pb::AgentHealth::Instance now = Read(programs_, id);
     AddGrowth(totals_, before, now);
