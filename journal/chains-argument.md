@@ -22,7 +22,7 @@ The score has two levels, "looks unheld" and "looks held". The factor is `exp(sZ
 A sham looks unheld in one of three ways. The hold `h` is drawn before the coin.
 
 1. **At once.** The answer leaves within `h` less 1.06 ms, which allows for a loop that runs its timers early. No link from the reply is needed.
-2. **Through later calls.** The next call leaves that soon, links lead from its reply to the answer, and each later gap is under `h`. Holds on that later kind of call must already have stopped the request, four times for each failure.
+2. **Through later calls.** The next call leaves that soon, links lead from its reply to the answer, each later gap is under `h`, and the answer leaves within 10 ms. Holds on that later kind of call must already have stopped the request, four times for each failure.
 3. **Released.** The kernel saw that nothing but this reply could have let the request go on, and the request woke within `h`.
 
 A mark looks unheld if any call or answer of its request left during the hold, if the hold was cut short, or if it is neither linked to the answer nor followed as in 1 or 2.
@@ -80,11 +80,12 @@ One coin may count at two steps. Nothing multiplies the steps, so that is no fau
 The last message of a chain must be an answer, and no push. Pauses and openings show that for single messages. Closed chains show it for a link: half of its rows, and a fifth of all its calls, must have been closed in earlier spans.
 Choosing trials by their own `closed` would drop just the marks that lose. So all of such a link's trials count, but a mark wins only if its own message is closed or shown.
 
-A consumer's next message to its broker stands for an answer. A server's background loop looks the same, so this counts only for a service with ten deliveries for each request that it answers.
+A consumer's next message to its broker stands for an answer. A server's background loop looks the same, so this counts only for a service that has taken no request in a day, or since it was first watched.
 
 ## Assumed
 
 - The witness is right for most calls of a link.
 - Links don't regularly swap two requests of different clients that then wait for the same commit. The way would go to the wrong client, and every step's marks would win.
+- No timeout is under 10 ms. A call that joins an earlier job can absorb the whole timeout of a call before it.
 - A later call that is awaited in one kind is awaited in most calls of that kind.
 - A hold doesn't make a later background call last much longer, in lockstep.

@@ -34,14 +34,15 @@ So about 75% is this mesh's ceiling, and the aim of 85% is out of reach on it. A
 
 ## Real software
 
-These runs took five minutes on five cores of a machine with a load of 65 to 117, and came before the last row above. Neither had a false claim.
+These runs had five cores of a machine with a load of 65 to 126. The first two took five minutes, and came before the last row above. None had a false claim.
 
 | | `depends` | direct | `waits` | measured or inferred | inferred rows that suffered | trials refused for late timers or rests |
 | --- | --- | --- | --- | --- | --- | --- |
 | shop | 61 of 94 | 34 of 36 | 33 of 36 | 88 | 27 of 27 | about half |
 | bank | 11 of 89 | 10 of 34 | 7 of 34 | 86 | 75 of 78 | over four fifths |
+| bank, for six minutes, at c06da94b | 56 of 89 | 27 of 34 | 24 of 34 | 86 | 30 of 30 | none |
 
-The bank's hosts rested for 44% of the time, with 21% of the CPU stolen, so it got 565 holds. Its proofs did include both servers behind Unix sockets, and both consumers.
+In the last run, `depends` rose by the minute as 4, 25, 38, 44, 50 and 56. In the first, the bank's hosts rested for 44% of the time, with 21% of the CPU stolen, so it got 565 holds. Its proofs did include both servers behind Unix sockets, and both consumers.
 
 ## Decisions
 
@@ -54,6 +55,18 @@ The bank's hosts rested for 44% of the time, with 21% of the CPU stolen, so it g
 - **A kind is traced only if most of its calls are linked.** An event loop links a forgotten call whenever its reply is read last, which was 23% of one of the bank's. That gave the three wrong rows above, and a replay no longer has them. We saw this on the bank, so its share of right rows is no longer an unseen figure.
 - **No witness counts beside a slower call.** A reviewer's best-effort call, whose timeout ended before a parallel query did, was released 35 to 60% of the time, though a freeze changed nothing.
 - **"No delay" needs 97% of the rows to come after the answer.** With 80%, a service that awaited one read beside six forgotten writes to the same store passed. With 99%, the shop's one forgotten call did not.
+
+## What a reviewer found on real processes
+
+| scene | the wrong answer | the wrong assumption | now |
+| --- | --- | --- | --- |
+| Start a job, make a best-effort call with a timeout, and then wait for the job | A false `depends` | That a later call which starts later also ends later | A way through later calls must end within 10 ms |
+| A quiet API with a busy loop in the background | A false `depends` | That ten deliveries for each request make a consumer | A consumer takes no requests at all |
+| Each request bumps counters, and one in 40 awaits the same store | "No delay passed" | That 1% of linked calls is noise | One linked call ends it |
+| nginx's `mirror`, or a call that fetches for the next request | "No delay passed", and a rule was kept | That only the request itself can wait | The row stays, but keeps no rule |
+
+For the first, we replayed three runs' records with each limit. Without the way through later calls, they proved 63, 65 and 54 edges. With 10 ms or with no limit, they proved 66, 67 and 55.
+Deleting it would be sounder and shorter. We kept it because a busy event loop has no other proof of an earlier call, and these estates have few of those.
 
 ## What it costs
 

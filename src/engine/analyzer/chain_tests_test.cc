@@ -242,6 +242,17 @@ TEST_F(Chains, ALaterCallPassesOnAWaitOnceItsOwnHoldsBearItOut) {
   EXPECT_TRUE(Depends(kFront, kStore));
 }
 
+// The second call waits for a job, which ends at the same time however late the first reply is.
+TEST_F(Chains, ALongLaterCallPassesOnNoWait) {
+  Run([&] {
+    const Call first = Due(1000, kLinked);
+    const Call second = Due(30'000, kLinked, kNames, first.replied + 200);
+    Serve({.answered = second.replied + 200, .calls = {first, second}});
+  });
+  EXPECT_TRUE(Depends(kFront, kNames));
+  EXPECT_FALSE(Depends(kFront, kStore));
+}
+
 // The second reply and the answer both come at a tick, which swallows every hold on the first reply.
 TEST_F(Chains, BackgroundCallsThatEndAtTheAnswersTickProveNothing) {
   Run(
@@ -357,7 +368,7 @@ TEST_F(Chains, AStepIsTestedOnTheRequestsThatRunFromEndToEnd) {
   EXPECT_FALSE(Depends(kFront, kNames));
 }
 
-TEST_F(Chains, OnlyAServiceWithFewRequestsIsAConsumer) {
+TEST_F(Chains, OnlyAServiceThatTakesNoRequestsIsAConsumer) {
   Run([&] {
     for (const ServiceId service : {kFront, kSide}) {
       const Call call = Due(1000, kReleased);
@@ -366,7 +377,7 @@ TEST_F(Chains, OnlyAServiceWithFewRequestsIsAConsumer) {
              .calls = {call},
              .carrier = Carrier::kDelivery});
     }
-    if (Happens(0.3)) Serve({.service = kSide, .answered = 100});
+    if (Happens(0.005)) Serve({.service = kSide, .answered = 100});
   });
   EXPECT_TRUE(Depends(kFront, kStore));
   EXPECT_FALSE(Depends(kSide, kStore));
@@ -386,6 +397,11 @@ TEST_F(Chains, ACalleeIsNotIgnoredWhileOneOfItsRepliesComesInTime) {
     calls.insert(calls.begin(), {.witness = kUnknown});
     Serve({.answered = 1500, .calls = calls});
   });
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, NorIsItWhileARareRequestWaitsForIt) {
+  Run([&] { ServeAfter(Happens(0.005) ? 200 : -800, kReleased); });
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
 }
 

@@ -18,7 +18,9 @@ constexpr SpanId kSpansToFadeMarks = 6 * kHour / kSpanLength;
 constexpr float kWeightOfSpan = 0.1;
 constexpr size_t kMostCallsOfRequest = 256;
 // A loop in the background of a server looks like a consumer's, but that server's answers don't wait for it.
-constexpr float kDeliveriesForEachRequest = 10;
+// So a consumer must have taken no request for a day, or in all of the minutes that it has been watched.
+constexpr SpanId kRequestless = kDay / kSpanLength;
+constexpr SpanId kLeastWatched = kMinute / kSpanLength;
 
 struct Place {
   const Channel* channel = nullptr;  // null if two messages have the name
@@ -122,10 +124,7 @@ class LinkedCalls::Join {
     const Offset until = std::min(span_.owners[channel.owner].followed_until, channel.recorded_until);
     const auto count = static_cast<float>(std::ranges::lower_bound(channel.replies, until, {}, &Message::at) -
                                           channel.replies.begin());
-    if (channel.inbound) {
-      host_.work_[process] -= kDeliveriesForEachRequest * count;
-      return FindContinued(channel);
-    }
+    if (channel.inbound) return FindContinued(channel);
     Link& link = host_.LinkOf({process, channel.service}, span_.span);
     counts_[{process, channel.service}].calls += count;
     const double share = static_cast<double>(until) / kWholeSpan;
@@ -187,7 +186,8 @@ class LinkedCalls::Join {
               .caller = OnlyServiceOf(row.owner)};
     if (row.answered >= span_.owners[row.owner].followed_until) return std::nullopt;
     if (row.request == Carrier::kUnix) step.client = span_.host;
-    if (row.request == Carrier::kDelivery && Lookup(host_.work_, step.process) <= 0) return std::nullopt;
+    if (row.request == Carrier::kDelivery && span_.span < host_.consumer_from_.at(step.process))
+      return std::nullopt;
     if (row.request != Carrier::kNetwork)
       return step.caller != kNoService ? std::optional(step) : std::nullopt;
     const Place place = Lookup(answers_, row.answer);
@@ -215,7 +215,7 @@ class LinkedCalls::Join {
   void AddRequest(Rows rows) {
     const CallTrace& any = *rows.front();
     const ServiceId process = ProcessOf(any.owner);
-    if (any.request == Carrier::kDelivery) ++host_.work_[process];
+    if (any.request == Carrier::kUnix) host_.consumer_from_[process] = span_.span + kRequestless;
     const size_t first = judged_.size();
     for (const CallTrace* row : rows) {
       LinkedCall call{.row = *row};
@@ -287,8 +287,15 @@ std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const Ho
     link.calls = link.ignored = 0;
     if (span.span % kSpansToFadeMarks == 0) link.habit.FadeMarks();
   }
+  for (const Owner& owner : span.owners) {
+    if (!owner.services.empty())
+      consumer_from_.try_emplace(owner.services.front(), span.span + kLeastWatched);
+  }
+  for (const Channel& channel : span.channels) {
+    if (channel.inbound && !channel.replies.empty())
+      consumer_from_[channel.service] = span.span + kRequestless;
+  }
   if (span.traces.empty()) return {};
-  for (auto& [service, work] : work_) work *= 1 - kWeightOfSpan;
   return Join(catalog, span, sparing, *this).Run();
 }
 

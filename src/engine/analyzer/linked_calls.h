@@ -65,7 +65,8 @@ class LinkedCalls {
   Link& LinkOf(Pair pair, SpanId span);
 
   std::map<Pair, Link> links_;
-  std::map<ServiceId, float> work_;  // deliveries, less ten times the requests; it fades
+  // From when each process counts as a consumer, unless it takes a request first.
+  std::map<ServiceId, SpanId> consumer_from_;
 };
 
 }  // namespace ripplemap

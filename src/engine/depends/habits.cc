@@ -88,7 +88,8 @@ bool Habit::IsLinked() const {
 }
 
 bool Habit::IsIgnored() const {
-  return counts_.rows >= kFewestCalls && counts_.in_time <= kMostShareInTime * counts_.rows;
+  return counts_.rows >= kFewestCalls && counts_.linked < 1 &&
+         counts_.in_time <= kMostShareInTime * counts_.rows;
 }
 
 bool Habit::IsWitnessed() const {

@@ -75,7 +75,7 @@ class Habit {
   bool LeadsToAnswers() const;
   // Whether links lead from their replies to those messages.
   bool IsLinked() const;
-  // Whether next to none of their replies come in time to be waited for.
+  // Whether next to none of their replies come in time to be waited for, and none is linked.
   bool IsIgnored() const;
   // Whether Witness::kReleased counts.
   bool IsWitnessed() const;

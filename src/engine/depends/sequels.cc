@@ -16,6 +16,9 @@ constexpr uint64_t kBlurUs = 512;
 // An event loop rounds its timers up to a millisecond, and runs them early when a reply wakes it.
 constexpr Offset kHastenedUs = 1000 + kErrorUs;
 constexpr uint32_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
+// A later call that joins an earlier job ends no later for a late start, so it can absorb all of an earlier
+// call's timeout. We assume that no timeout is this short.
+constexpr Offset kLongestWayOnUs = 10'000;
 constexpr float kNoHold = INFINITY;
 
 // A mark that lost below has not delayed the reply. This is for a call that is yet to be judged.
@@ -100,7 +103,8 @@ void JudgeRequest(std::span<LinkedCall> calls) {
       as_later = std::min(as_later, std::max(gap + kErrorUs, beyond));
     };
     lead_to(call.row.answered, 0);
-    for (size_t k = i + 1; k < calls.size(); ++k) {
+    const bool ends_soon = call.row.answered - call.row.replied <= kLongestWayOnUs;
+    for (size_t k = i + 1; ends_soon && k < calls.size(); ++k) {
       LinkedCall& later = calls[k];
       const Offset gap = later.row.called - call.row.replied;
       if (gap < 0 || gap > Offset{kLongestHoldUs} || onward[k] == kNoHold) continue;

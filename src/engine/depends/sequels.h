@@ -1,8 +1,8 @@
 // Judges what followed each reply that one request got, and bets on the replies' coins.
 //
 // A sham looks unheld if its sequel is prompt: the kernel saw the reply release the request, or else the
-// answer follows at once, leaving out the time of later calls that holds have borne out. A mark looks unheld
-// if the request went on during the hold, or if nothing ties the answer to the held reply.
+// answer follows at once, leaving out the time of short later calls that holds have borne out. A mark looks
+// unheld if the request went on during the hold, or if nothing ties the answer to the held reply.
 //
 // Invariant: if the answer doesn't wait for the reply, then a trial that looks unheld as a sham does so as a
 // mark too, unless the kernel's witness is wrong. docs/internals/held-replies.md gives the argument.

@@ -111,8 +111,9 @@ class Judge {
     }
     const query::Spread& spread = dependents.spread;
     for (const ServiceId id : spread.reached()) {
-      if (!from_[id] || !spread.MayWait(id)) continue;
-      Add(spread.BasisOf(id) == query::Basis::kPossible, [&] {
+      if (!from_[id]) continue;
+      // Even where no delay passed, a later request may wait for the call.
+      Add(spread.BasisOf(id) >= query::Basis::kPossible, [&] {
         pb::BlastRadius::Hit hit;
         spread.Describe(id, hit);
         Breach breach = MakeBreach(hit.service(), *hit.path().rbegin(), hit.basis());
@@ -238,7 +239,7 @@ class Judge {
       const ServiceId id = left.back();
       left.pop_back();
       for (const query::Call& step : graph_.StepsFrom(id)) {
-        if (reached[step.other] || to_[step.other] || step.no_delay) continue;
+        if (reached[step.other] || to_[step.other]) continue;
         reached[step.other] = true;
         left.push_back(step.other);
       }

@@ -59,6 +59,15 @@ TEST_F(Rules, AreInDoubtWhileAHostThatCouldBreakThemIsSilent) {
   EXPECT_EQ(Verdict("from: 'web' to: 'orders'"), kBroken);
 }
 
+TEST_F(Rules, AreNotKeptByACallThatPassesNoDelay) {
+  AddEdge(map_, "web", "ledger");
+  pb::Trace& trace = *map_.add_traces();
+  trace.set_from("web");
+  trace.set_to("ledger");
+  trace.set_ignored(true);
+  EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
+}
+
 TEST_F(Rules, ADrivesPutsOneInDoubtButBreaksNone) {
   EXPECT_EQ(Verdict("from: 'web' to: 'ledger'"), kKept);
   AddEdge(map_, "web", "ledger", "drives");
