@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <map>
+
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/file.h"
 #include "plumbing/config/config.h"
@@ -12,7 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 namespace pb = ripplemap::pb;
 
-constexpr const char* kCollector = "rm-collector-1";
 constexpr uint32_t kDelaySeconds = 10;
 
 template <typename Change>
@@ -24,13 +25,18 @@ void Reconfigure(Crew::Member& member, Change change) {
   member.program.Start();
 }
 
-std::string TakeExports(LiveMesh& live) {
-  std::string listen = live.network().AddressOf(kCollector) + ":4739";
-  Reconfigure(live.crew().Find(kCollector), [&](pb::Config& config) {
+// Has the site's first collector take its hosts' exports, and returns where.
+std::string TakeExports(LiveMesh& live, uint32_t site) {
+  const ClusterNode& collector = *std::ranges::find_if(live.deployment().nodes, [&](const ClusterNode& node) {
+    return node.role == "collector" && node.site == site;
+  });
+  std::string listen = live.network().AddressOf(collector.name) + ":4739";
+  Reconfigure(live.crew().Find(collector.name), [&](pb::Config& config) {
     pb::FlowExports& exports = *config.mutable_collector()->mutable_flow_exports();
     exports.set_listen(listen);
-    for (size_t host = 0; host < live.deployment().mesh.hosts.size(); ++host) {
-      if (!live.deployment().mesh.hosts[host].exported) continue;
+    const std::vector<Host>& hosts = live.deployment().mesh.hosts;
+    for (size_t host = 0; host < hosts.size(); ++host) {
+      if (!hosts[host].exported || hosts[host].site != site) continue;
       pb::FlowExports::Exporter& exporter = *exports.add_exporters();
       exporter.set_address(live.deployment().host_addresses[host]);
       exporter.set_delay_seconds(kDelaySeconds);
@@ -54,10 +60,12 @@ ripplemap::Process StartSoftflowd(const std::string& host, const std::string& co
 }  // namespace
 
 std::vector<ripplemap::Process> RecordWithSoftflowd(LiveMesh& live, const fs::path& out) {
-  const std::string collector = TakeExports(live);
+  std::map<uint32_t, std::string> collectors;  // by site
   std::vector<ripplemap::Process> exporters;
   for (const Host& host : live.deployment().mesh.hosts) {
-    if (host.exported) exporters.push_back(StartSoftflowd(host.name, collector, out));
+    if (!host.exported) continue;
+    if (!collectors.contains(host.site)) collectors[host.site] = TakeExports(live, host.site);
+    exporters.push_back(StartSoftflowd(host.name, collectors[host.site], out));
   }
   return exporters;
 }

@@ -187,9 +187,9 @@ void InstanceTests::AddWish(pb::Wishes& wishes) const {
   }
   pb::TrialRule& rule = *wish.mutable_rule();
   rule.set_share(sampling_.share());
-  const double chance =
-      std::min(static_cast<double>(bid.share()) * bid.odds(),
-               kMostHoldsPerSecond / std::max(demand.per_s, 1.0) * kTrialChanceScale * kTrialChanceScale);
+  constexpr double kScale = kTrialChanceScale;
+  const double chance = std::min(static_cast<double>(bid.share()) * bid.odds(),
+                                 kMostHoldsPerSecond / std::max(demand.per_s, 1.0) * kScale * kScale);
   rule.set_odds(std::min<double>(chance / rule.share(), kTrialMaxOdds));
   rule.set_longest_hold_us(kLongHold);
   rule.set_budget_ppm(bid.budget_ppm());
