@@ -34,6 +34,26 @@ bool Happens(double chance, uint32_t name, uint64_t purpose) {
   return static_cast<double>(ripplemap::Scatter(purpose << 32 | name) >> 11) < chance * 0x1p53;
 }
 
+// On a multiplexed connection, a kernel can only take the replies in the order of the calls. The deeds must
+// be in order of time.
+void PairInOrder(std::span<Deed> deeds) {
+  absl::flat_hash_map<uint32_t, std::vector<Deed*>> connections;
+  for (Deed& deed : deeds) {
+    if (deed.shared != Deed::kUnshared) connections[deed.shared].push_back(&deed);
+  }
+  std::vector<std::tuple<Offset, Offset, uint32_t>> replies;
+  for (const auto& [link, calls] : connections) {
+    replies.clear();
+    for (const Deed* call : calls) replies.emplace_back(call->replied, call->end, call->reply);
+    std::ranges::sort(replies);
+    auto reply = replies.begin();
+    for (Deed* call : calls) {
+      call->waited &= call->reply == std::get<2>(*reply);
+      std::tie(call->replied, call->end, call->reply) = *reply++;
+    }
+  }
+}
+
 class Linker {
  public:
   Linker(Runtime runtime, uint32_t owner, std::vector<CallTrace>& traces)
@@ -51,6 +71,7 @@ class Linker {
     }
     std::ranges::sort(moments_);
     std::ranges::sort(reads_);
+    PairInOrder(deeds);
     std::vector<Step> steps = Attribute(deeds);
     std::ranges::stable_sort(steps, {}, &Step::answer);
     for (auto first = steps.begin(), end = first; first != steps.end(); first = end) {
@@ -67,21 +88,14 @@ class Linker {
     bool on_path = false;
   };
 
-  // On a multiplexed connection, a kernel can tell a call's reply only if no other call is open.
   std::vector<Step> Attribute(std::span<const Deed> deeds) const {
     std::vector<Step> steps;
-    absl::flat_hash_map<uint32_t, Offset> open_until;
     uint32_t latest = Deed::kBackground;
     for (const Deed& deed : deeds) {
       Step& step = steps.emplace_back(Step{deed});
       if (deed.kind == Kind::kRequest) latest = deed.answer;
       if (deed.kind != Kind::kCall) continue;
       step.listed = Happens(rates_.listed, deed.reply, 1);
-      if (deed.shared != Deed::kUnshared) {
-        Offset& open = open_until[deed.shared];
-        step.listed &= open <= deed.at;
-        open = std::max(open, deed.replied);
-      }
       if (latest == deed.answer || !Happens(rates_.strays, deed.reply, 2)) continue;
       step.answer = latest;
       step.strayed = true;

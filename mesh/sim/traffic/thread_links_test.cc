@@ -20,9 +20,11 @@ constexpr std::string_view kForgets =
 // The second span of a's host, which follows a from the first span's end.
 HostSpan Followed(std::string_view steps, std::string_view runtime, double rate = 100,
                   ripplemap::Offset until = kWholeSpan, std::vector<uint32_t> regions = {}) {
-  const Mesh mesh = TestMesh(OneEndpoint('a', "h1", steps, fmt::format(R"("runtime": "{}",)", runtime)) +
-                                 "," + OneEndpoint('b', "h2", R"({"work": {"median_ms": 2}})"),
-                             CallsA(rate, "poisson"));
+  const Mesh mesh = TestMesh(
+      OneEndpoint('a', "h1", steps, fmt::format(R"("runtime": "{}",)", runtime)) + "," +
+          OneEndpoint('b', "h2", R"({"work": {"median_ms": 2}})") + "," +
+          OneEndpoint('c', "h2", R"({"work": {"median_ms": 5, "sigma": 1}})", R"("multiplex": true,)"),
+      CallsA(rate, "poisson"));
   Network network(mesh, {.regions = std::move(regions)});
   ripplemap::pb::Recording recording;
   recording.add_follows()->set_owner(1);
@@ -78,6 +80,12 @@ TEST(ThreadLinks, ACallThatNobodyWaitsForMisleadsInAnEventLoop) {
 TEST(ThreadLinks, ACallAfterTheAnswerIsIgnored) {
   const HostSpan span = Followed(R"({"reply": true}, {"calls": [{"to": "b/e"}]})", "threads");
   EXPECT_GT(ShareOf(Witness::kIgnored, span), 0.98);
+}
+
+TEST(ThreadLinks, RepliesThatOvertakeEachOtherOnOneConnectionAreNotReleased) {
+  constexpr std::string_view kShares = R"({"calls": [{"to": "c/e", "reuse": 1}]})";
+  EXPECT_GT(ShareOf(Witness::kReleased, Followed(kShares, "threads", 10)), 0.8);
+  EXPECT_LT(ShareOf(Witness::kReleased, Followed(kShares, "threads", 400)), 0.4);
 }
 
 TEST(ThreadLinks, AnOpaqueRuntimeHasNoRows) {
