@@ -91,7 +91,9 @@ struct HostAnalyzer::State {
   // Any of the host's services will do to carry it to a shard.
   void WishForRecording(std::span<const ServiceId> here, const pb::Briefing& briefing, pb::Wishes& wishes) {
     pb::Recording plan = recording.Plan(briefing, wishes);
-    follows.Plan(briefing, wishes, plan);
+    pb::Wishes reading_traces;
+    chains.AddWishes(briefing, reading_traces);
+    follows.Plan(briefing, reading_traces, plan);
     std::string bytes = plan.SerializeAsString();
     if (here.empty() || bytes.empty()) return;
     pb::Wish& wish = *wishes.add_list();

@@ -32,7 +32,7 @@ class FollowPlanner {
   static constexpr uint32_t kSpansForEachLook = 16;
 
   void Add(const HostSpan& span);
-  // Adds the `follows`. `wishes` are those of the host's tests.
+  // Adds the `follows`. `wishes` are those of the host's tests that read traces.
   void Plan(const pb::Briefing& briefing, const pb::Wishes& wishes, pb::Recording& recording);
 
  private:
