@@ -82,7 +82,8 @@ def catalog(network: Network) -> dict[str, Any]:
     on_data = [{"name": name, "port": port, "hosts": ["data"]} for name, port in (STORES | REDIS).items()]
     hosts = [{"name": host, "site": SITE, "addresses": [network.addresses[host]]} for host in HOSTS]
     on_app = [{"hosts": ["app"], **service} for service in ON_APP]
-    return {"hosts": hosts, "services": [*on_data, *on_app, {"name": "edge", "port": 8000, "hosts": ["edge"]}]}
+    on_edge = {"name": "edge", "port": 8000, "hosts": ["edge"]}
+    return {"hosts": hosts, "services": [*on_data, *on_app, on_edge]}
 
 
 def keep(cluster: Deployment, out: Path) -> None:
