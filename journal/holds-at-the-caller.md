@@ -43,3 +43,30 @@ Call a *path* one host's calls to one instance.
 
 At first every new leader waited again for each host that had ever changed holder. A fault run of 330 s with 110 faults then had no hold by any caller, since no leader lasted 63 s. It passed, and showed nothing.
 Now a new leader waits only if the catalog was applied in the last ten minutes, and the fault checker starts with the callers holding.
+
+## What it proves
+
+The shop after five minutes, with `yardstick.py shop --minutes 5 --no-agent data1 data2`, on five cores of a loaded machine. The first three columns count edges from other hosts to the services on the data hosts.
+The real runs were at different times, on neighbouring commits. Those with agents lost 9 to 10% of their CPU to the hypervisor, and the one without lost 1%, which favours it.
+
+| | `calls` | `waits` | `depends` | All `waits` | False |
+| --- | --- | --- | --- | --- | --- |
+| Agents everywhere, three runs (one of four minutes) | 20, 20, 20 | 16, 16, 17 | 33, 34, 34 | 33, 33, 33 | not compared |
+| No agent on the data hosts, one run | 19 | 15 | 26 | 28 | 0 |
+| Simulated, agents everywhere | 19 | 18 | 43 | 37 | not compared |
+| Simulated, no agent | 19 | 17 | 33 | 32 | 0 |
+
+So it proves about nine in ten of the waits. The caller's own 2% is the likely limit, since all of its callees and its own trials now share it, and `depends` needs marks at each step.
+With the older test of waits, which needed far more marks, the same setting proved only 3.
+
+## Under faults
+
+| `ripplemesh faults --no-agent app-north` | Holds by callers | Changes of holder | Breaches of the budget |
+| --- | --- | --- | --- |
+| `--seconds 300 --seed 3`: 98 random faults | 78 | 0 | 0 |
+| `--isolate containers --holder-seconds 110`, with 16 drills that pause or freeze agents | 116 | 2 | 0 |
+
+No holder changed in the first, most likely because its leaders kept failing. Each run broke another promise. The first gave an older revision of the settings once, under a partial cut of the controllers.
+The second lacked connections on the hosts whose containers call each other, as 0.5.0 does with no such host.
+
+The simulator doesn't spare a call while a held request of the caller's is unanswered, nor the answer that waited, so it holds a little more than the kernel.

@@ -32,8 +32,9 @@ TEST(Faults, EveryPromiseHoldsInAShortSeededRun) {
 TEST(Faults, EveryPromiseHoldsWhereCallersHoldForAHostWithNoAgent) {
   const ripplemap::RunFolder out;
   const std::string program = BIN_DIR "/ripplemesh";
-  std::cout << ripplemap::RunProgram({"sh", "-c", R"("$@" || [ $? = 3 ])", "sh", program, "faults", "--no-agent",
-                                      "app-north", "--seconds", "45", "--seed", "1", "--out", out.path()});
+  std::cout << ripplemap::RunProgram({"sh", "-c", R"("$@" || [ $? = 3 ])", "sh", program, "faults",
+                                      "--no-agent", "app-north", "--seconds", "45", "--seed", "1", "--out",
+                                      out.path()});
   EXPECT_GT(CheckFolder(out.path()).findings[kBudget].counts["holds that a caller paid for"], 0);
 }
 
