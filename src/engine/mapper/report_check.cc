@@ -31,8 +31,7 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     if (FromOf(claim) == ToOf(claim)) throw Error("a report has evidence that a service calls itself");
     if (!IsTested(KindOf(claim)) && KindOf(claim) != ClaimKind::kDepends)
       throw Error("a report has evidence for `{}`", NameOf(KindOf(claim)));
-    if (!std::isfinite(evidence.calls_per_request()))
-      throw Error("a report has a rate that is not a number");
+    if (!std::isfinite(evidence.calls_per_request())) throw Error("a report has a rate that is not a number");
     if (!pb::Reading_IsValid(evidence.reading())) throw Error("a report has an unknown kind of test");
     Tally::Check(evidence.tally());
     Tally::Check(evidence.timing());

@@ -20,6 +20,7 @@ const std::map<std::string, std::set<Role>> kAllowed = {
     {"Controller.ChangeSettings", {Role::kOperator}},
     {"Controller.ApplyCatalog", {Role::kOperator}},
     {"Controller.GetCatalog", {Role::kReader, Role::kOperator, Role::kCollector}},
+    {"Controller.GetRecentCatalogs", {Role::kReader, Role::kOperator, Role::kCollector}},
     {"Controller", {Role::kReader, Role::kOperator}},
     {"Leader.Sync", {Role::kDetector}},
     {"Leader", {Role::kController}},
