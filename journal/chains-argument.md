@@ -19,19 +19,19 @@ The reply was **due** at that time, less the time for which the kernel held it.
 
 The score has two levels, "looks unheld" and "looks held". The factor is `exp(sZ)/(1−p+p·exp(s))`, and its mean is at most 1 if **a trial that looks unheld as a sham also does as a mark**.
 
-A sham looks unheld in one of three ways. The hold `h` is drawn before the coin.
+A sham looks unheld in one of two ways. The hold `h` is drawn before the coin.
 
 1. **At once.** The answer leaves within `h` less 1.06 ms, which allows for a loop that runs its timers early. No link from the reply is needed.
-2. **Through later calls.** The next call leaves that soon, links lead from its reply to the answer, each later gap is under `h`, and the answer leaves within 10 ms. Holds on that later kind of call must already have stopped the request, four times for each failure.
-3. **Released.** The kernel saw that nothing but this reply could have let the request go on, and the request woke within `h`.
+2. **Released.** The kernel saw that nothing but this reply could have let the request go on, and the request woke within `h`.
 
-A mark looks unheld if any call or answer of its request left during the hold, if the hold was cut short, or if it is neither linked to the answer nor followed as in 1 or 2.
+A mark looks unheld if any call or answer of its request left during the hold, if the hold was cut short, or if it is neither linked to the answer nor followed by it at once.
 
 Under the null:
 
 - In case 1, the answer leaves at the same time, which is within the hold. This rests on the coin alone.
-- In case 2, either the next call doesn't wait and leaves within the hold, or it does wait. Then its reply comes `h` later, after the answer, and the links break. If a commit swallows the hold, then the later call's own marks have shown whether the answer waits for it.
-- Case 3 can't arise if the witness is right. **Here the witness carries the argument.** The coin adds only this: a rival timer or input that falls within the hold shows itself, and the mark loses.
+- Case 2 can't arise if the witness is right. **Here the witness carries the argument.** The coin adds only this: a rival timer or input that falls within the hold shows itself, and the mark loses.
+
+The first version had a third way: the next call leaves at once, and its own holds show that the answer waits for it. That was wrong, since a call which starts later need not end later.
 
 No third level is allowed. If an unlinked mark were void instead of lost, chance coincidences would give as many winning marks as prompt shams, and no losses.
 
@@ -86,6 +86,3 @@ A consumer's next message to its broker stands for an answer. A server's backgro
 
 - The witness is right for most calls of a link.
 - Links don't regularly swap two requests of different clients that then wait for the same commit. The way would go to the wrong client, and every step's marks would win.
-- No timeout is under 10 ms. A call that joins an earlier job can absorb the whole timeout of a call before it.
-- A later call that is awaited in one kind is awaited in most calls of that kind.
-- A hold doesn't make a later background call last much longer, in lockstep.

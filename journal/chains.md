@@ -60,13 +60,13 @@ In the last run, `depends` rose by the minute as 4, 25, 38, 44, 50 and 56. In th
 
 | scene | the wrong answer | the wrong assumption | now |
 | --- | --- | --- | --- |
-| Start a job, make a best-effort call with a timeout, and then wait for the job | A false `depends` | That a later call which starts later also ends later | A way through later calls must end within 10 ms |
+| Start a job, make a best-effort call with a timeout, and then wait for the job | A false `depends` | That a later call which starts later also ends later | Only a witness proves a wait that a later call follows |
 | A quiet API with a busy loop in the background | A false `depends` | That ten deliveries for each request make a consumer | A consumer takes no requests at all |
 | Each request bumps counters, and one in 40 awaits the same store | "No delay passed" | That 1% of linked calls is noise | One linked call ends it |
-| nginx's `mirror`, or a call that fetches for the next request | "No delay passed", and a rule was kept | That only the request itself can wait | The row stays, but keeps no rule |
+| nginx's `mirror`, or a call that fetches for the next request | "No delay passed", and a rule was kept | That only the request itself can wait | The row stays, but keeps no rule and clears no suspect |
 
 For the first, we replayed three runs' records with each limit. Without the way through later calls, they proved 63, 65 and 54 edges. With 10 ms or with no limit, they proved 66, 67 and 55.
-Deleting it would be sounder and shorter. We kept it because a busy event loop has no other proof of an earlier call, and these estates have few of those.
+A limit of 10 ms (f1f37703) only makes the false scene rarer, so the way was deleted. A busy event loop now has no proof of any call but its last, and these estates have few of those. The figures above are from before that.
 
 ## What it costs
 

@@ -233,20 +233,20 @@ TEST_F(Chains, AWitnessIsNotBelievedWhereAnswersOftenOvertakeTheReply) {
   EXPECT_FALSE(Depends(kFront, kStore));
 }
 
-TEST_F(Chains, ALaterCallPassesOnAWaitOnceItsOwnHoldsBearItOut) {
+TEST_F(Chains, AWitnessProvesAWaitThatALaterCallFollows) {
   Run([&] {
-    const Call first = Due(1000, kLinked);
-    const Call second = Due(first.replied + 9000, kLinked, kNames, first.replied + 200);
+    const Call first = Due(1000, kReleased);
+    const Call second = Due(first.replied + 30'000, kLinked, kNames, first.replied + 200);
     Serve({.answered = second.replied + 200, .calls = {first, second}});
   });
   EXPECT_TRUE(Depends(kFront, kStore));
 }
 
 // The second call waits for a job, which ends at the same time however late the first reply is.
-TEST_F(Chains, ALongLaterCallPassesOnNoWait) {
+TEST_F(Chains, APromptLaterCallPassesOnNoWait) {
   Run([&] {
     const Call first = Due(1000, kLinked);
-    const Call second = Due(30'000, kLinked, kNames, first.replied + 200);
+    const Call second = Due(6000, kLinked, kNames, first.replied + 200);
     Serve({.answered = second.replied + 200, .calls = {first, second}});
   });
   EXPECT_TRUE(Depends(kFront, kNames));

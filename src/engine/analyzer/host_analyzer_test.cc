@@ -273,7 +273,9 @@ TEST_F(Analyzing, AWriteThatEndsOnTheAnswersTickIsNoWait) {
     change_ = [=](HostSpan span) {
       return WithTraces(WithWrites(std::move(span), held, [=](uint16_t) { return waits; }));
     };
-    return Run(100)[kDependency];
+    auto highest = Run(100);
+    EXPECT_LT(highest[kDependency], kNoProof);
+    return highest[ClaimOf(kFront, ClaimKind::kDepends, kNames)];
   };
   EXPECT_LT(statistic(false, false), kNoProof);
   EXPECT_LT(statistic(true, false), kNoProof);

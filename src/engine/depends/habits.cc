@@ -14,7 +14,6 @@ constexpr float kLeastShareLinked = 0.1;
 constexpr float kMostOvertakenForEachLinked = 0.1;
 constexpr float kMostShareInTime = 0.03;  // of the rows
 constexpr float kFewestCalls = 5;
-constexpr float kWonForEachLost = 4;
 constexpr float kLostForEachWon = 2;
 
 // These only set how fast a habit is learned.
@@ -63,8 +62,6 @@ double CallKind::Score(uint32_t hold_us, bool looks_unheld) const {
   return std::log(looks_unheld ? LostShare() / PromptShare(hold_us)
                                : (1 - LostShare()) / (1 - PromptShare(hold_us)));
 }
-
-bool CallKind::IsBorneOut() const { return won_ >= kWonForEachLost * std::max(lost_, 1.F); }
 
 bool CallKind::IsLinked() const { return linked_ > unheld_ / 2 && lost_ < kLostForEachWon * (won_ + 1); }
 

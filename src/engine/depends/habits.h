@@ -33,13 +33,10 @@ class CallKind {
   bool HasMargin(uint32_t hold_us) const;
   // The log likelihood ratio of a mark, or 0 without a margin.
   double Score(uint32_t hold_us, bool looks_unheld) const;
-  // Whether holds on these replies have stopped their requests, so that an earlier call's sequel may lead
-  // through them.
-  bool IsBorneOut() const;
   // Whether most of them are linked to their answers, and holds have not shown that to mislead. A reply that
   // nobody waits for is linked only when it happens to be read last.
   bool IsLinked() const;
-  // Whether more marks may yet bear it out, or give it a margin.
+  // Whether more marks may yet give it a margin.
   bool IsUndecided() const;
   // Halves the counts of marks, so that a kind which has failed is tried again.
   void FadeMarks();

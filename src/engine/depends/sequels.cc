@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <vector>
 
 #include "engine/span/scatter.h"
 #include "engine/stats/tally.h"
@@ -16,9 +15,6 @@ constexpr uint64_t kBlurUs = 512;
 // An event loop rounds its timers up to a millisecond, and runs them early when a reply wakes it.
 constexpr Offset kHastenedUs = 1000 + kErrorUs;
 constexpr uint32_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
-// A later call that joins an earlier job ends no later for a late start, so it can absorb all of an earlier
-// call's timeout. We assume that no timeout is this short.
-constexpr Offset kLongestWayOnUs = 10'000;
 constexpr float kNoHold = INFINITY;
 
 // A mark that lost below has not delayed the reply. This is for a call that is yet to be judged.
@@ -57,6 +53,16 @@ bool IsReleased(const LinkedCall& call, std::span<const LinkedCall> calls) {
          std::ranges::none_of(calls, outlasts);
 }
 
+// A prompt next call would not do: it may only join an earlier job, and end no later for a late start.
+float HoldNeeded(const LinkedCall& call, std::span<const LinkedCall> calls) {
+  const auto after_reply = [&](Offset at) {
+    return static_cast<float>(at) - static_cast<float>(call.row.replied);
+  };
+  const float to_answer = after_reply(call.row.answered);
+  return std::min(to_answer < 0 ? kNoHold : to_answer + kHastenedUs,
+                  IsReleased(call, calls) ? after_reply(call.row.resumed) + kErrorUs : kNoHold);
+}
+
 bool WentOn(const LinkedCall& call, std::span<const LinkedCall> calls) {
   const CallTrace& row = call.row;
   const auto left_in_hold = [&](const LinkedCall& other) {
@@ -76,7 +82,7 @@ void Bet(LinkedCall& call, std::span<const LinkedCall> calls) {
   const bool prompt = call.hold_needed <= kUsualHoldUs;
   call.traced = call.linked() && call.habit->IsLinked() && kind.IsLinked();
   call.passes = !stops && (prompt || call.traced) && kind.HasMargin(kUsualHoldUs);
-  call.wants_marks |= !call.went_on && prompt && !call.passes && kind.IsUndecided();
+  call.wants_marks = !call.went_on && prompt && !call.passes && kind.IsUndecided();
   if (!call.coin.flipped() || !kind.HasMargin(call.coin.hold_us)) return;
   const bool looks_unheld =
       call.coin.marked ? call.went_on : call.hold_needed <= static_cast<float>(call.coin.hold_us);
@@ -88,41 +94,11 @@ void Bet(LinkedCall& call, std::span<const LinkedCall> calls) {
 }  // namespace
 
 void JudgeRequest(std::span<LinkedCall> calls) {
-  for (LinkedCall& call : calls) call.kind = KindOf(call, calls);
-  // For each call: the hold that the way on from its reply needs, when an earlier sequel leads through it.
-  std::vector<float> onward(calls.size(), kNoHold);
-  for (size_t i = calls.size(); i-- > 0;) {
-    LinkedCall& call = calls[i];
-    const bool released = IsReleased(call, calls);
-    float as_later = kNoHold;
-    call.hold_needed = kNoHold;
-    const auto lead_to = [&](Offset output, float beyond) {
-      if (output < call.row.replied) return;
-      const float gap = static_cast<float>(output) - static_cast<float>(call.row.replied);
-      call.hold_needed = std::min(call.hold_needed, std::max(gap + kHastenedUs, beyond));
-      as_later = std::min(as_later, std::max(gap + kErrorUs, beyond));
-    };
-    lead_to(call.row.answered, 0);
-    const bool ends_soon = call.row.answered - call.row.replied <= kLongestWayOnUs;
-    for (size_t k = i + 1; ends_soon && k < calls.size(); ++k) {
-      LinkedCall& later = calls[k];
-      const Offset gap = later.row.called - call.row.replied;
-      if (gap < 0 || gap > Offset{kLongestHoldUs} || onward[k] == kNoHold) continue;
-      const CallKind& kind = later.habit->kind(later.kind);
-      if (IsReleased(later, calls) || kind.IsBorneOut()) {
-        lead_to(later.row.called, onward[k]);
-      } else {
-        later.wants_marks |= !released && kind.IsUndecided();
-      }
-    }
-    if (released) {
-      const float woken = static_cast<float>(call.row.resumed) - static_cast<float>(call.row.replied);
-      call.hold_needed = std::min(call.hold_needed, woken + kErrorUs);
-      as_later = 0;
-    }
-    if (call.linked() && as_later <= float{kLongestHoldUs}) onward[i] = as_later;
+  for (LinkedCall& call : calls) {
+    call.kind = KindOf(call, calls);
+    call.hold_needed = HoldNeeded(call, calls);
+    Bet(call, calls);
   }
-  for (LinkedCall& call : calls) Bet(call, calls);
 }
 
 // A later call could swallow the hold of an earlier one, as at a commit.

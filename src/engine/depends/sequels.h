@@ -1,7 +1,7 @@
 // Judges what followed each reply that one request got, and bets on the replies' coins.
 //
 // A sham looks unheld if its sequel is prompt: the kernel saw the reply release the request, or else the
-// answer follows at once, leaving out the time of short later calls that holds have borne out. A mark looks
+// answer follows at once. A mark looks
 // unheld if the request went on during the hold, or if nothing ties the answer to the held reply.
 //
 // Invariant: if the answer doesn't wait for the reply, then a trial that looks unheld as a sham does so as a
@@ -42,7 +42,7 @@ struct LinkedCall {
   bool went_on = false;      // of a mark
   bool traced = false;       // it is linked, as such calls usually are
   bool passes = false;       // it is prompt or traced, holds can test its kind, and its own hold didn't fail
-  bool wants_marks = false;  // its kind must be tried, for its own bets or for an earlier call's
+  bool wants_marks = false;  // its kind has no margin, but more marks may give it one
   StepBet bet;
 
   bool linked() const { return row.witness >= Witness::kLinked; }

@@ -95,9 +95,7 @@ class SuspectPaths::Search {
       FollowLinksFrom(party);
       if (party >= graph_.size()) continue;
       found_.services.push_back(party);
-      for (const Call& step : spread_.StepsOn(party)) {
-        if (!step.no_delay) Reach(step.other, step.calls_range.high);
-      }
+      for (const Call& step : spread_.StepsOn(party)) Reach(step.other, step.calls_range.high);
     }
     return std::move(found_);
   }
