@@ -80,8 +80,9 @@ The other claims are all true `reaches`. The holds took 1% of the budget. The ai
 | --- | --- |
 | Seed 7, with 85% of links pooled | 11.9%, since a pooled call has no start time |
 | Seed 7, `--placebo` | No claim, in 25,000 holds |
-| `meshes/swap-traps.json`, an hour | 9 true claims, and none false |
+| `meshes/swap-traps.json`, an hour | 9 true claims, and none false. If the simulator skips the hold on the answer, false claims come within 10 minutes |
 | Seed 7, baselines at their default thresholds, 15 minutes | `nsdminer` finds 78% with 228 false of 511, `orion` 66% with 281 of 590, and `windows` 11% with 1 of 35 |
+| Seed 7, `--sensor requests`, 10 minutes | 34%, with none false of 106 |
 | Real processes and softflowd, `tests/exports/mesh.json` | All 4 `drives` within 2 minutes, from 620 holds. There the holder and the exporter share a clock |
 
 ## What was tried
