@@ -1,2 +1,2 @@
 ripple_program(follow_threads DEPS threads_rig)
-ripple_python_test(witnesses CORES 2)
+ripple_python_test(witnesses TIMED)

@@ -2,11 +2,13 @@
 // running kernel's BTF, so neither their order nor what is left out matters.
 #pragma once
 
+#include <linux/bpf.h>
 #include <linux/in6.h>
-
-#include "roles/agent/kernel/bpf/maps.h"
+#include <stdbool.h>
+#include <stdint.h>
 // clang-format off: libbpf's headers need the kernel's types first.
 #include <bpf/bpf_core_read.h>
+#include <bpf/bpf_helpers.h>
 // clang-format on
 
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
@@ -73,6 +75,11 @@ struct sock_common {
 
 enum sock_flags { SOCK_RCVTSTAMP = 11 };
 
+struct sk_buff_head {
+  struct sk_buff* next;
+  uint32_t qlen;
+};
+
 struct sock {
   struct sock_common __sk_common;
   struct socket* sk_socket;
@@ -81,12 +88,15 @@ struct sock {
       int counter;
     } rmem_alloc;
   } sk_backlog;
+  struct sk_buff_head sk_receive_queue;
+  long sk_rcvtimeo;
   int64_t sk_stamp;
   uint32_t sk_tsflags;
   uint32_t sk_max_ack_backlog;
   uint16_t sk_protocol;
   uint16_t sk_type;
   uint8_t sk_userlocks;
+  uint8_t sk_shutdown;
   struct sock_reuseport {
     uint16_t num_socks;
   } * sk_reuseport_cb;
@@ -123,6 +133,14 @@ struct inet_sock {
 
 struct tcp_sock {
   uint32_t snd_una;
+  uint32_t write_seq;
+  uint32_t copied_seq;
+  uint32_t rcv_nxt;
+  uint64_t tcp_mstamp;
+};
+
+struct udp_sock {
+  struct sk_buff_head reader_queue;
 };
 
 struct socket {
@@ -145,6 +163,7 @@ struct unix_sock {
 struct sk_buff {
   struct sock* sk;
   struct net_device* dev;
+  unsigned int len;
   unsigned long _nfct;
   unsigned long _skb_refdst;
   uint8_t active_extensions;
@@ -158,7 +177,11 @@ enum skb_drop_reason { SKB_DROP_REASON_NETFILTER_DROP };
 enum skb_ext_id { SKB_EXT_SEC_PATH };
 
 struct inode {
+  uint16_t i_mode;
   unsigned long i_ino;
+  struct super_block {
+    unsigned long s_magic;
+  } * i_sb;
 };
 
 struct dentry {
@@ -247,6 +270,8 @@ struct sched_entity {
 
 struct task_struct {
   struct sched_entity se;
+  unsigned int __state;
+  int pid;
   int tgid;
   struct list_head tasks;
   struct list_head children;
@@ -263,6 +288,17 @@ struct task_struct {
   uint64_t self_exec_id;
   uint64_t parent_exec_id;
   char comm[16];
+};
+
+struct hrtimer {
+  int64_t _softexpires;
+  struct hrtimer_clock_base {
+    int64_t offset;
+  } * base;
+};
+
+struct hrtimer_sleeper {
+  struct task_struct* task;
 };
 
 union nf_inet_addr {
@@ -298,12 +334,15 @@ struct nf_conn {
   unsigned long status;
 };
 
-// The register with a system call's first argument.
+// A task's registers as it entered the kernel.
 struct pt_regs___x86 {
-  unsigned long di;
+  unsigned long orig_ax, di, si, dx, r10, r14, sp;
 };
 struct pt_regs___arm64 {
+  uint64_t regs[31];
+  uint64_t sp;
   uint64_t orig_x0;
+  int syscallno;
 };
 
 #pragma clang attribute pop
@@ -311,4 +350,6 @@ struct pt_regs___arm64 {
 enum { kFamilyUnix = 1, kFamilyV4 = 2, kFamilyV6 = 10, kDatagramSocket = 2, kBoundToChosenPort = 8 };
 
 // The packet as the kernel has it.
-RIPPLE_INLINE const struct sk_buff* KernelPacket(struct __sk_buff* skb) { return (const struct sk_buff*)skb; }
+static __always_inline const struct sk_buff* KernelPacket(struct __sk_buff* skb) {
+  return (const struct sk_buff*)skb;
+}

@@ -1,5 +1,7 @@
-// Tells a Unix socket's two ends apart. Each BPF object that includes this has declared the kernel's types.
+// Tells a Unix socket's two ends apart.
 #pragma once
+
+#include "roles/agent/kernel/bpf/kernel_types.h"
 
 // An accepted socket has its listener's name. A client may have bound one of its own, and is then in the
 // kernel's table of paths, or in the upper half of its table of sockets, which is for abstract names.

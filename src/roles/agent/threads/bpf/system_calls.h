@@ -1,5 +1,4 @@
-// What a task's system call is, and which file it names. libbpf finds the fields' offsets in the running
-// kernel's BTF.
+// What a task's system call is, and which file it names.
 #pragma once
 
 #include <asm/unistd.h>
@@ -7,108 +6,14 @@
 #include <linux/futex.h>
 #include <linux/magic.h>
 // clang-format off: libbpf's headers need the kernel's types first.
-#include <bpf/bpf_core_read.h>
 #include <bpf/bpf_endian.h>
-#include <bpf/bpf_helpers.h>
 // clang-format on
 
+#include "roles/agent/kernel/bpf/kernel_types.h"
+#include "roles/agent/kernel/bpf/unix_listeners.h"
 #include "roles/agent/threads/bpf/events.h"
 
-#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
-
-struct sock_common {
-  unsigned int skc_hash;
-  uint16_t skc_family;
-  uint8_t skc_state;
-  struct hlist_node {
-    struct hlist_node** pprev;
-  } skc_bind_node;
-};
-struct sk_buff_head {
-  struct sk_buff* next;
-  uint32_t qlen;
-};
-struct sock {
-  struct sock_common __sk_common;
-  struct socket* sk_socket;
-  struct sk_buff_head sk_receive_queue;
-  long sk_rcvtimeo;
-  uint32_t sk_max_ack_backlog;
-  uint16_t sk_protocol;
-  uint16_t sk_type;
-  uint8_t sk_shutdown;
-};
-struct tcp_sock {
-  uint32_t write_seq;
-  uint32_t copied_seq;
-  uint32_t rcv_nxt;
-  uint64_t tcp_mstamp;
-};
-struct udp_sock {
-  struct sk_buff_head reader_queue;
-};
-struct unix_sock {
-  struct unix_address* addr;
-  struct sock* peer;
-};
-struct sk_buff {
-  unsigned int len;
-  uint16_t transport_header;
-  uint16_t network_header;
-  unsigned char* head;
-};
-struct socket {
-  struct file* file;
-  struct sock* sk;
-};
-struct inode {
-  uint16_t i_mode;
-  unsigned long i_ino;
-  struct super_block {
-    unsigned long s_magic;
-  } * i_sb;
-};
-struct file {
-  struct inode* f_inode;
-  void* private_data;
-};
-struct files_struct {
-  struct fdtable {
-    unsigned int max_fds;
-    struct file** fd;
-  } * fdt;
-};
-struct task_struct {
-  unsigned int __state;
-  int pid;
-  struct task_struct* group_leader;
-  struct files_struct* files;
-  uint64_t start_time;
-};
-struct hrtimer {
-  int64_t _softexpires;
-  struct hrtimer_clock_base {
-    int64_t offset;
-  } * base;
-};
-struct hrtimer_sleeper {
-  struct task_struct* task;
-};
-struct pt_regs___x86 {
-  unsigned long orig_ax, di, si, dx, r10, r14, sp;
-};
-struct pt_regs___arm64 {
-  uint64_t regs[31];
-  uint64_t sp;
-  uint64_t orig_x0;
-  int syscallno;
-};
-
-#pragma clang attribute pop
-
-#include "roles/agent/kernel/bpf/unix_listeners.h"
-
-enum { kFamilyUnix = 1, kFamilyV4 = 2, kFamilyV6 = 10, kDatagramSocket = 2, kTcp = 6, kUdp = 17 };
+enum { kTcp = 6, kUdp = 17 };
 enum { kFileTypeBits = 0170000, kFifo = 0010000, kPeek = 2, kWouldBlock = -11, kReceiveIsShut = 1 };
 enum { kInterruptible = 1, kUninterruptible = 2, kDead = 0x80 };
 
