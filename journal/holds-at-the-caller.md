@@ -39,7 +39,10 @@ Call a *path* one host's calls to one instance.
 
 **A name under `outside`** is no service, and has no channel that a test could read. To be proved, it must be listed as a host with `agent: false`.
 
-## A wrong guess
+## Wrong guesses
+
+We took a process that has never answered to be serving no request. An independent tester (a model) ran a server that forks for each connection, whose children make their calls before their only answer, and 3 to 3.8% of its requests were held.
+Such a process is now charged like its parent, or like the parent's earlier forks. Test: `HeldCalls.AServiceThatForksForEachRequestPaysToo`.
 
 At first every new leader waited again for each host that had ever changed holder. A fault run of 330 s with 110 faults then had no hold by any caller, since no leader lasted 63 s. It passed, and showed nothing.
 Now a new leader waits only if the catalog was applied in the last ten minutes, and the fault checker starts with the callers holding.

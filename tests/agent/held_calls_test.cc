@@ -1,6 +1,7 @@
 // An agent that holds its host's calls to a server with no agent. The agent is on the node "server", as in
 // the other tests, so the store that it calls is on the node "client".
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include "engine/budget/swap.h"
 #include "plumbing/base/kernel_clocks.h"
@@ -128,6 +129,39 @@ TEST_F(HeldCalls, AServicePaysFromItsOwnTwoPercentToo) {
   }
   EXPECT_EQ(held, 4);
   EXPECT_EQ(path_.instance().account.requests.in_window.held, 4U);
+}
+
+TEST_F(HeldCalls, AServiceThatForksForEachRequestPaysToo) {
+  SetKeen(*calls_.mutable_on_replies());
+  Load();
+  const auto serve_in_child = [&](int calls) {
+    const Link user = Dial(kClient, TestNetwork::kServerV6, Rig::kPort, service_);
+    Pass(user.client, user.server);
+    std::vector<Link> links;
+    const auto dial = [&](int count) {
+      while (std::ssize(links) < count)
+        links.push_back(Dial(kServer, TestNetwork::kClientV4, kStorePort, store_));
+    };
+    dial(calls / 2);
+    const pid_t child = CheckSystem(fork(), "fork");
+    if (child == 0) {
+      dial(calls);
+      for (const Link& link : links) {
+        Pass(link.client, link.server);
+        Pass(link.server, link.client);
+      }
+      Pass(user.server, user.client);
+      _exit(0);
+    }
+    CheckSystem(waitpid(child, nullptr, 0), "waitpid");
+    return std::ranges::count_if(path_.Events(), [](const Event& event) { return event.marked != 0; });
+  };
+  int64_t held = serve_in_child(0);
+  for (int requests = 2; requests <= 120; ++requests) {
+    held += serve_in_child(10);
+    ASSERT_LE(50 * held, requests);
+  }
+  EXPECT_GT(held, 0);
 }
 
 TEST_F(HeldCalls, ARequestMeetsOneHoldOfItsOwnAgentAtMost) {

@@ -15,7 +15,7 @@
 
 // Nothing shows which request a call serves. As a rule it is the latest.
 RIPPLE_INLINE struct Load CostToCaller(const struct Account* own, uint32_t requests, uint32_t messages) {
-  const struct Load cost = {requests, messages, 0, own->latest_class};
+  const struct Load cost = {requests, messages, 0, (uint32_t)own->latest_class};
   return cost;
 }
 

@@ -107,6 +107,11 @@ __noinline uint32_t FindAccountOfCall(const struct Visit* visit, struct Flow* fl
 __noinline uint32_t CallerOf(const struct Flow* flow) {
   if (!flow || flow->process == 0) return UINT32_MAX;
   const uint32_t* instance = bpf_map_lookup_elem(&serving_processes, COPY(flow->process));
+  // A process that was started for one request makes its calls before it has ever answered.
+  if (!instance) instance = bpf_map_lookup_elem(&serving_processes, COPY(flow->parent));
+  if (!instance) instance = bpf_map_lookup_elem(&serving_processes, COPY(flow->parent | kForksOf));
+  // Or its parent opens the connections for it.
+  if (!instance) instance = bpf_map_lookup_elem(&serving_processes, COPY(flow->process | kForksOf));
   return instance ? *instance : 0;
 }
 

@@ -163,13 +163,22 @@ RIPPLE_INLINE void FollowHandshake(struct Visit* visit, struct Flow* flow) {
   }
 }
 
+__noinline int LearnProcess(struct Flow* flow) {
+  if (!flow) return 0;
+  const struct task_struct* process = bpf_get_current_task_btf()->group_leader;
+  flow->process = process->tgid;
+  flow->parent = process->real_parent->tgid;
+  flow->forked = process->self_exec_id == process->real_parent->self_exec_id;
+  return 0;
+}
+
 RIPPLE_INLINE void LearnOwner(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
   if (!record_messages || !visit->leaving || flow->owner != 0) return;
   // A server is known from any one of its replies, so a few tries on each flow are enough.
   if (flow->serves && flow->owner_tries == kMaxOwnerTries) return;
   flow->owner_tries += flow->serves;
   flow->owner = OwnerOfSender(skb, &visit->packet.tuple);
-  if (flow->owner != 0) flow->process = bpf_get_current_task_btf()->tgid;
+  if (flow->owner != 0) LearnProcess(flow);
 }
 
 RIPPLE_INLINE void LearnRoundTrip(struct __sk_buff* skb, struct Flow* flow) {

@@ -72,7 +72,8 @@ DEFINE_HASH(local_addresses, kMaxLocalAddresses, struct WireAddress, bool);
 // Those from which this host's containers have made calls.
 DEFINE_MAP(container_clients, BPF_MAP_TYPE_LRU_HASH, 0, kMaxContainerClients, struct WireAddress, bool);
 DEFINE_HASH(bare_interfaces, kMaxInterfaces, uint32_t, bool);  // those without an Ethernet header
-// The instance for which a process last answered.
+// The instance for which a process last answered. With this bit, the same for the copies that it has forked.
+static const uint32_t kForksOf = 1U << 31;
 DEFINE_MAP(serving_processes, BPF_MAP_TYPE_LRU_HASH, 0, kMaxServingProcesses, uint32_t, uint32_t);
 // When a reply that opened so last turned out to be long.
 DEFINE_MAP(long_openings, BPF_MAP_TYPE_LRU_HASH, 0, kMaxLongOpenings, struct OpeningKey, uint64_t);

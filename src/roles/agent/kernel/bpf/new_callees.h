@@ -23,11 +23,15 @@ DEFINE_MAP(callees, BPF_MAP_TYPE_LRU_HASH, 0, kMaxCallees, struct CalleeKey, uin
 DEFINE_MAP(doubted_clients, BPF_MAP_TYPE_LRU_HASH, 0, kMaxServingProcesses, struct CreditKey, uint64_t);
 uint64_t last_doubt_ends_us;
 
+RIPPLE_INLINE void NoteServing(uint32_t key, uint32_t instance) {
+  const uint32_t* known = bpf_map_lookup_elem(&serving_processes, &key);
+  if (!known || *known != instance) bpf_map_update_elem(&serving_processes, &key, &instance, BPF_ANY);
+}
+
 __noinline int NoteServingProcess(const struct Flow* flow) {
   if (!flow) return 0;
-  const uint32_t* known = bpf_map_lookup_elem(&serving_processes, COPY(flow->process));
-  if (!known || *known != flow->instance)
-    bpf_map_update_elem(&serving_processes, COPY(flow->process), COPY(flow->instance), BPF_ANY);
+  NoteServing(flow->process, flow->instance);
+  if (flow->forked) NoteServing(flow->parent | kForksOf, flow->instance);
   return 0;
 }
 

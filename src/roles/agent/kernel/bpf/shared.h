@@ -254,6 +254,7 @@ struct Flow {
   uint32_t round_trip_us;
   uint32_t owner;
   uint32_t process;  // the ID of the one that the owner was learned from
+  uint32_t parent;   // of that process
   uint32_t rules_version;
   uint32_t instance;  // whose account it uses; 0 if it neither earns nor is held
   uint32_t caller;    // of a call: the instance for which its process answers, or 0
@@ -293,6 +294,7 @@ struct Flow {
   uint8_t from_old_pod : 1;       // see new_clients.h
   uint8_t unsure : 1;             // as in OwnClients of plan.proto
   uint8_t swaps : 1;              // its rule for requests does
+  uint8_t forked : 1;             // its process still runs its parent's program
   uint8_t asked_bytes;            // of its latest request, up to 255
   uint8_t next_turn;              // as in Swap, of its next request; 0 until one has been counted
   uint8_t answer_stage;           // see swaps.h; 0 unless a swap has fallen to its latest answer
