@@ -13,9 +13,9 @@ inline void TakeReplyTrials(Channel& channel, std::vector<ReplyTrial>& trials) {
   if (channel.inbound || channel.trials.empty()) return;
   std::vector<std::pair<Message*, Offset>> held;
   for (const Trial& trial : std::exchange(channel.trials, {})) {
-    const auto same_time = std::ranges::equal_range(channel.replies, trial.at, {}, &Message::at);
-    const auto reply = std::ranges::find(same_time, trial.name, &Message::name);
-    if (reply == same_time.end()) continue;
+    auto reply = std::ranges::lower_bound(channel.replies, trial.at, {}, &Message::at);
+    while (reply != channel.replies.end() && reply->at == trial.at && reply->name != trial.name) ++reply;
+    if (reply == channel.replies.end() || reply->at != trial.at) continue;
     trials.push_back({.service = channel.service,
                       .server = channel.peers[reply->peer].host,
                       .coin = trial.coin,
