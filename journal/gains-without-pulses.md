@@ -27,11 +27,13 @@ A way with no relay is then either unused or unwatched, and no ceiling can tell 
 
 ## What the deletion gains by itself
 
-From 5cad2234 to 9f50460b's tree. `bench pipeline --services 300 --hosts 100 --rate 150000 --seconds 75 --sites 1` ran on five shared cores, old then new. That feed carried no traces, which add bytes of their own.
+From 5cad2234 to 9f50460b's tree. `bench pipeline --services 300 --hosts 100 --rate 150000 --seconds 75 --sites 1` ran old then new, on five shared cores for seed 11 and three busy ones for the others. So only the bytes are sure. That feed carried no traces, which add bytes of their own.
 
 | seed | terabytes a day | at the end | collectors' cores | controllers' | detectors' | mean round | `depends` |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 11 | 0.384 to 0.311 | 0.434 to 0.316 | 0.24 to 0.20 | 0.26 to 0.21 | 0.28 to 0.24 | 82 to 20 ms | 37 to 35 |
+| 12 | 0.438 to 0.357 | 0.470 to 0.339 | 0.20 to 0.24 | 0.21 to 0.19 | 0.26 to 0.20 | 92 to 87 ms | 33 to 31 |
+| 13 | 0.403 to 0.326 | 0.414 to 0.289 | 0.19 to 0.17 | 0.20 to 0.17 | 0.23 to 0.22 | 69 to 23 ms | 35 to 39 |
 
 It deleted 6,886 lines of the product and added 1,656, of which the new gains are about 1,200. The simulator lost 330 lines, and the tests 1,440.
 In the simulated mesh, `depends` went from 66 edges to 69, and `calls` from 295 to 300. After two and three minutes the new run was behind on due calls, with 56% and 64% against 64% and 75%, and it was level by ten. That is one seed, and its hosts rested for half of the time.

@@ -21,6 +21,7 @@ constexpr Offset kSlowUs = kSecond;
 constexpr float kMemoryOfHabit = 0.999;  // for each call
 constexpr float kLeastLinked = 0.01;
 constexpr SpanId kLifeOfSlow = 30 * kMinute / kSpanLength;
+constexpr SpanId kLifeOfServer = 24 * kHour / kSpanLength;
 // So few calls without a trace are taken to be like the others. The mapper scales the samples up for them.
 constexpr float kFewUntraced = 0.05;
 
@@ -201,6 +202,10 @@ class CallSampler::Window {
 
 void CallSampler::Add(const HostSpan& span) {
   std::erase_if(slow_, [&](const auto& entry) { return std::abs(span.span - entry.second) > kLifeOfSlow; });
+  std::erase_if(servers_, [&](const auto& entry) { return span.span - entry.second > kLifeOfServer; });
+  for (const Channel& channel : span.channels) {
+    if (channel.inbound && !channel.requests.empty()) servers_[channel.service] = span.span;
+  }
   for (uint32_t owner = 0; owner < span.owners.size(); ++owner) {
     if (span.owners[owner].followed_until == 0 || span.owners[owner].services.empty()) continue;
     Window window(span, owner);
@@ -245,6 +250,8 @@ void CallSampler::AddTraced(Window& window) {
       window.traced[call.reply.service] += call.start < window.last_start ? 1 : 0;
     }
     if (first.called >= window.last_start) continue;
+    // A server's gain is about its requests, so its background loops are left out.
+    if (first.request == Carrier::kDelivery && servers_.contains(unlisted.service)) continue;
     const Reply& answer = listed ? found->second : unlisted;
     Count(calls, listed && first.closed, samples_[answer.service][answer.peer].calls);
     with_calls += listed ? 0 : 1;

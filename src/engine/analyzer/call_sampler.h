@@ -40,6 +40,7 @@ class CallSampler {
   std::map<std::pair<ServiceId, ServiceId>, Habit> habits_;  // by an owner's first service, and the callee
   // When a request from each client last took so long that it may have been open all through a later window.
   std::map<std::pair<ServiceId, HostId>, SpanId> slow_;
+  std::map<ServiceId, SpanId> servers_;  // when each last took a request
 };
 
 }  // namespace ripplemap

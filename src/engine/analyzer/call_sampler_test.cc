@@ -27,14 +27,15 @@ class Sampling : public testing::Test {
                                                .witness = witness,
                                                .closed = true});
   }
-  pb::HostCalls::Sample Sample() const {
+  std::vector<pb::HostCalls::Sample> Samples() const {
     CallSampler sampler;
     sampler.Add(span_);
     pb::HostCalls::Instance instance;
     instance.set_service(kFront);
     sampler.Take(instance);
-    return instance.samples().empty() ? pb::HostCalls::Sample() : instance.samples(0);
+    return {instance.samples().begin(), instance.samples().end()};
   }
+  pb::HostCalls::Sample Sample() const { return Samples().empty() ? pb::HostCalls::Sample() : Samples()[0]; }
 
   uint32_t name_ = kAnswer;
   HostSpan span_{.host = kApp,
@@ -84,6 +85,18 @@ TEST_F(Sampling, ACallWithoutATraceMayBeForAnyRequestThatWasOpenAllThroughIt) {
   // The calls of a request that takes seconds can come in any later span.
   span_.channels[0].requests.push_back({.at = 200'000, .connection = 1});
   EXPECT_EQ(Sample().calls(0).possible(), 4);
+}
+
+TEST_F(Sampling, DeliveriesCountOnlyForAServiceThatTakesNoRequests) {
+  Call(kStore, 100, 2000, Witness::kReleased).request = Carrier::kDelivery;
+  const auto sampled_calls = [&] {
+    int calls = 0;
+    for (const pb::HostCalls::Sample& sample : Samples()) calls += sample.calls_size();
+    return calls;
+  };
+  EXPECT_EQ(sampled_calls(), 0);
+  span_.channels.erase(span_.channels.begin());
+  EXPECT_EQ(sampled_calls(), 1);
 }
 
 TEST_F(Sampling, LeavesOutRequestsThatMayEndAfterTheFollowing) {

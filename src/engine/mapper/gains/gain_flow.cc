@@ -65,10 +65,11 @@ GainFlow::GainFlow(const CallGraph& graph, const Catalog& catalog, ServiceId fro
       from_(from),
       requests_per_span_(graph.PerSpan(from, graph.node(from).requests, catalog)) {
   Order(from);
+  std::ranges::reverse(order_);
   int spare = kSparePasses;
   for (int pass = 0; spare > 0 && pass < kMostPasses; ++pass) {
     bool grown = false;
-    for (auto id = order_.rbegin(); id != order_.rend(); ++id) grown |= Pass(*id);
+    for (const ServiceId id : order_) grown |= Pass(id);
     spare -= grown ? 0 : 1;
   }
   all_hidden_ |= spare > 0;

@@ -66,7 +66,7 @@ class GainFlow {
   const Catalog& catalog_;
   const ServiceId from_;
   const double requests_per_span_;
-  std::vector<ServiceId> order_;  // callees before their callers, except in a cycle
+  std::vector<ServiceId> order_;  // callers before their callees, except in a cycle
   absl::flat_hash_map<ServiceId, Inflows> into_;
   absl::flat_hash_set<ServiceId> hidden_;     // a way that can't be followed may lead to these
   absl::flat_hash_set<ServiceId> uncounted_;  // and calls that no record counts
