@@ -349,6 +349,12 @@ FLAWS = {
         ),
         outside="false_rate_changed",
     ),
+    "holds-run-ahead": flaw(
+        "A4",
+        "beyond 1 in 50",
+        (TRIAL, " || !CreditCovers(*credit, moment->cost.requests)", ""),
+        outside="false_rate_changed",
+    ),
     "outages-uncounted": flaw(
         "X1",
         "did not count",

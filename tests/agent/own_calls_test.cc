@@ -93,6 +93,34 @@ class UnsureClientTest : public PacketTest {
   }
 };
 
+TEST_F(UnsureClientTest, OnlyThoseAtTheGivenAddressesAreUnsureAndTheyStillEarn) {
+  const auto outer_reply_is_trial = [&](const Address& unsure) {
+    pb::HostPlan plan = Rig::Plan(0, kEven);
+    plan.mutable_instances(0)->mutable_own_clients()->mutable_unsure()->set_addresses(
+        PackAddresses({unsure}));
+    path_.Plan(plan);
+    path_.Earn(1000000);
+    const auto earned = path_.instance().account.requests.in_window.seen;
+    const Frame outer = NewRequest();
+    path_.Receive(outer);
+    EXPECT_EQ(path_.instance().account.requests.in_window.seen, earned + 1);
+    HeldReply();
+    return ReplyIsTrial(outer);
+  };
+  EXPECT_FALSE(outer_reply_is_trial(Address::Parse(TestNetwork::kClientV4).value()));
+  EXPECT_TRUE(outer_reply_is_trial(Address::FromV4(0x0b000001)));
+}
+
+TEST_F(PacketTest, OneClientGetsFourHoldsInARowAtMost) {
+  constexpr int kTooFewToEarnAHold = 40;
+  AllowHolds(kEven, 0);
+  for (int i = 0; i < kTooFewToEarnAHold; ++i) {
+    path_.Receive(NewRequest());
+    path_.programs().line_state().Set(0, {.layout = kStateLayout});  // as if it had come back
+  }
+  EXPECT_EQ(path_.instance().holds, 4U);
+}
+
 TEST_F(UnsureClientTest, NoReplyIsHeldIfAnotherHoldFellWithinItsRequest) {
   Plan(0, kEven);
   const Frame outer = NewRequest();

@@ -115,7 +115,7 @@ TEST_F(Shipping, ABusyServiceHasAllItsCallsTimedThoughFewOfItsMessagesAreShipped
   EXPECT_GE(timed_[kStock], 0.99 * kBusy);
 }
 
-TEST_F(Shipping, AQuietOneIsShippedWholeAndTimedByTheAnalyzer) {
+TEST_F(Shipping, AQuietOneIsShippedWholeAndLeftToTheAnalyzerToTime) {
   Settle(kStock);
   RunSpans(4, 100, {{1, 100}});
   EXPECT_EQ(shipped_, 100);

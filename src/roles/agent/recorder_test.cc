@@ -303,6 +303,7 @@ TEST_F(RecorderTest, TimesAllCallsThoughFewAreShipped) {
   const Batch& second = batches_.back();
   ASSERT_EQ(second.header.piece.span, kSpan + 1);
   EXPECT_LE(second.channels.at(0).requests.size(), 10);
+  EXPECT_FALSE(second.channels.at(0).requests.empty());
   pb::AgentNotes notes;
   ASSERT_TRUE(notes.ParseFromString(second.notes) && recording.ParseFromString(notes.recording()));
   EXPECT_EQ(recording.timed().at(0).samples(), kSpanLength / kMillisecond);
