@@ -11,7 +11,8 @@ using testing::Contains;
 using testing::IsEmpty;
 using testing::Not;
 
-Outcome MapInShards(const Mesh& mesh, double seconds, sim::TrafficOptions traffic = {}, uint32_t shards = 1) {
+Outcome MapInShards(const Mesh& mesh, double seconds, const sim::TrafficOptions& traffic = {},
+                    uint32_t shards = 1) {
   ShardedMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), shards);
   return MapTruthfully(mesh, method, seconds, traffic);
 }
@@ -179,6 +180,31 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
     for (Service& service : mesh.services) service.handshake_turns = 0;
     EXPECT_LT(MapInShards(mesh, 30 * kMinute).score.gains.median_width, 1.1);
   }
+}
+
+std::vector<std::string> Ignored(const pb::Map& map) {
+  std::vector<std::string> callees;
+  for (const pb::Trace& trace : map.traces()) {
+    if (trace.ignored()) callees.push_back(trace.to());
+  }
+  return callees;
+}
+
+TEST(Depends, NoDelayPassesACallThatIsNotWaitedFor) {
+  Mesh mesh = Snapshot(Load("tests/engine/fading.json"), kAfterAllChanges);
+  std::get<CallsStep>(mesh.services[0].endpoints[0].steps.back()).calls.at(0).from_s = 0;
+  EXPECT_THAT(Ignored(MapInShards(mesh, 60 * kMinute).map), testing::ElementsAre("audit"));
+}
+
+TEST(Depends, NoCallIsIgnoredIfSlowRequestsWaitForIt) {
+  const Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"slow-fifth"});
+  EXPECT_THAT(Ignored(MapInShards(mesh, 120 * kMinute).map), IsEmpty());
+}
+
+// The commit swallows every hold, though each request waits for the store.
+TEST(Depends, NoCallIsIgnoredInLoopsInStepWithACommit) {
+  const Mesh mesh = OnlyScenes("meshes/pulse-traps-traces.json", {"loop-writes"});
+  EXPECT_THAT(Ignored(MapInShards(mesh, 120 * kMinute).map), IsEmpty());
 }
 
 TEST(Depends, StaysWhileOnlySlowRequestsWait) {

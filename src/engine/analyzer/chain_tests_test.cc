@@ -78,6 +78,7 @@ class Chains : public testing::Test {
       if (call.carrier == Carrier::kNetwork) {
         Channel& calls = ChannelOf(span, false, call.callee, owner);
         ++calls.peers[HostOf(call.callee)].requests;
+        calls.requests.push_back({.at = now_ + call.called});
         calls.replies.push_back(
             {.at = now_ + call.replied, .name = reply, .peer = static_cast<uint16_t>(HostOf(call.callee))});
       }

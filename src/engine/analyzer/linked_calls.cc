@@ -122,8 +122,12 @@ class LinkedCalls::Join {
     if (!followed) return;
     const ServiceId process = ProcessOf(channel.owner);
     const Offset until = std::min(span_.owners[channel.owner].followed_until, channel.recorded_until);
-    const auto count = static_cast<float>(std::ranges::lower_bound(channel.replies, until, {}, &Message::at) -
-                                          channel.replies.begin());
+    const auto followed_of = [until](const std::vector<Message>& messages) {
+      return static_cast<float>(std::ranges::lower_bound(messages, until, {}, &Message::at) -
+                                messages.begin());
+    };
+    // A reply can come in pieces, and a request too.
+    const float count = std::min(followed_of(channel.requests), followed_of(channel.replies));
     if (channel.inbound) return FindContinued(channel);
     Link& link = host_.LinkOf({process, channel.service}, span_.span);
     counts_[{process, channel.service}].calls += count;
@@ -223,6 +227,8 @@ class LinkedCalls::Join {
       if (call.callee != kNoService) {
         Link& link = host_.LinkOf({process, call.callee}, span_.span);
         link.handed |= call.handed;
+        if (row->witness == Witness::kIgnored && row->request == Carrier::kNetwork && link.habit.IsIgnored())
+          ++link.ignored;
         call.habit = &link.habit;
         Count(process, call);
       }
@@ -242,9 +248,6 @@ class LinkedCalls::Join {
     Link& link = host_.links_.at({step.process, call.callee});
     InsertOnce(step.caller, link.callers);
     link.untried += call.wants_marks ? 1 : 0;
-    if (call.row.witness == Witness::kIgnored && call.row.request == Carrier::kNetwork &&
-        link.habit.IsIgnored())
-      ++link.ignored;
     step.reply = {call.row.call, call.row.reply};
     step.callee = call.callee;
     step.bet = call.bet;

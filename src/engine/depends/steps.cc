@@ -29,7 +29,7 @@ constexpr Micros kHalfLifeOfCounts = kHour;
 constexpr float kLeastShareTraced = 0.08;  // of the calls at the top step
 constexpr float kFewestTraced = 10;
 constexpr float kFewestIgnored = 50;
-constexpr float kLeastShareIgnored = 0.8;
+constexpr float kLeastShareIgnored = 0.95;  // a call with no row may be a slow request's, which waits
 constexpr float kMostShareLinked = 0.01;
 
 }  // namespace

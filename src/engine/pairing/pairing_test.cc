@@ -88,11 +88,10 @@ TEST_F(Talk, ANewConnectionOnTheSamePortStartsAfresh) {
   Micros now = 1;
   while (now < 10 * kSecond) now = Server(Client(now + Between(2000, 60'000)) + 300, false);
   opens_ = true;
-  for (now = Server(Client(now + 100) + 10'000, false); now < 15 * kSecond;) {
-    Client(now + 100);
-    now = Server(now + Between(10'100, 11'100));
-  }
-  EXPECT_EQ(ShareShown(), 0);
+  now = Server(Client(now + 2 * kSecond) + 300, false);
+  now = Server(Client(now + 100) + 300, false);
+  Server(Client(now + 50'000) + 300);
+  EXPECT_EQ(ShareShown(), 0) << "one pause is too few";
 }
 
 TEST_F(Talk, APushIsNoAnswerToAnAcknowledgement) {
