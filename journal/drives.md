@@ -84,6 +84,7 @@ The other claims are all true `reaches`. The holds took 1% of the budget. The ai
 | Seed 7, baselines at their default thresholds, 15 minutes | `nsdminer` finds 78% with 228 false of 511, `orion` 66% with 281 of 590, and `windows` 11% with 1 of 35 |
 | Seed 7, `--sensor requests`, 10 minutes | 34%, with none false of 106 |
 | Real processes and softflowd, `tests/exports/mesh.json` | All 4 `drives` within 2 minutes, from 620 holds. There the holder and the exporter share a clock |
+| The same on `meshes/demo.json`, 13 minutes | The 3 of its 21 due calls that are not pooled, after 2, 7 and 9 minutes, from 225 holds, and none false |
 
 ## What was tried
 
