@@ -368,9 +368,10 @@ void HostOwners::Merge(bool in_doubt) {
     for (Found* member : members) {
       member->place = place;
       owner.name = std::min(owner.name, NameOf(*member->record));
-      if (const uint32_t part = KeyOfOwner(member->record); !Has(owner.keys, part))
-        owner.keys.push_back(part);
+      owner.keys.push_back(KeyOfOwner(member->record));
     }
+    std::ranges::sort(owner.keys);
+    owner.keys.erase(std::unique(owner.keys.begin(), owner.keys.end()), owner.keys.end());
     for (const ServiceId service : owner.services) {
       if (const auto [entry, added] = server_of_.emplace(service, place); !added)
         entry->second = kUnknownOwner;

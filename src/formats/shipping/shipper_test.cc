@@ -61,6 +61,25 @@ ChannelRecord Exchanges(bool inbound, int other_host, int count, bool awaited = 
   return record;
 }
 
+// Each answer waited for the one call that its request made.
+void Follow(Batch& batch) {
+  batch.followed = {{.owner = 1, .until = kWholeSpan}};
+  const ChannelRecord& calls = batch.channels[1];
+  for (size_t i = 0; i < calls.replies.size(); ++i) {
+    const Message& answer = batch.channels[0].replies[i];
+    batch.traces.push_back({.owner = 1,
+                            .reply = calls.replies[i].name,
+                            .answer = answer.name,
+                            .called = calls.requests[i].at,
+                            .idle_since = calls.requests[i].at,
+                            .replied = calls.replies[i].at,
+                            .resumed = calls.replies[i].at,
+                            .answered = answer.at,
+                            .witness = Witness::kReleased,
+                            .closed = true});
+  }
+}
+
 // The shop's agent and its analyzer, with the batches between them.
 class Shipping : public testing::Test {
  protected:
@@ -70,6 +89,7 @@ class Shipping : public testing::Test {
                 .owners = {{.command = "shop", .listeners = {{.port = kPort}}}},
                 .channels = {Exchanges(true, 2, requests)}};
     for (const auto& [host, count] : calls) batch.channels.push_back(Exchanges(false, host, count, awaited_));
+    if (followed_) Follow(batch);
     batch.notes = shipper_.Ship(span_, Sensor::kOwners, batch.owners, batch.channels)();
     shipped_ = batch.channels[0].requests.size();
 
@@ -104,6 +124,7 @@ class Shipping : public testing::Test {
   HostAnalyzer analyzer_;
   pb::Briefing briefing_;
   bool awaited_ = false;
+  bool followed_ = false;
   SpanId span_ = 1000;
   size_t shipped_ = 0;
   std::map<ServiceId, double> timed_;  // the calls whose times the analyzer has from the agent, by callee
@@ -144,8 +165,9 @@ TEST_F(Shipping, ASettledServiceShipsSamplesButForALessonOrAnUnprovedCall) {
 }
 
 TEST_F(Shipping, ASettledServiceThatWaitsKeepsItsRecordsForTheServicesAbove) {
-  awaited_ = true;
+  awaited_ = followed_ = true;
   Settle(kStock);
+  briefing_.add_open_steps(ClaimOf(kShop, ClaimKind::kDepends, kStock));
   RunSpans(4, kBusy, {{1, kBusy}});
   for (int i = 0; i < kSpansForEachLesson; ++i) {
     RunSpan(kBusy, {{1, kBusy}});
