@@ -39,6 +39,11 @@ It deleted 6,886 lines of the product and added 1,656, of which the new gains ar
 In the simulated mesh, `depends` went from 66 edges to 69, and `calls` from 295 to 300. After two and three minutes the new run was behind on due calls, with 56% and 64% against 64% and 75%, and it was level by ten. That is one seed, and its hosts rested for half of the time.
 The simulation took 151 CPU seconds in place of 226.
 
+## The upgrade
+
+`ripplemesh run --upgrade-from` took the 24-service mesh from 0.5.0 to b2bd02f5, once. It lost none of 43 edges, and the collectors held 99.1% of the connections, with 22 incomplete spans.
+The same restarts from 0.5.0 to 0.5.0 gave 99.1% and 21, so the new release adds no loss.
+
 ## What the interval needed
 
 Published edges are mostly strong and direct, so the rules were also scored on all 366 true pairs of the simulated mesh, after 900 s, proved or not.
