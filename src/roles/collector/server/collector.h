@@ -65,7 +65,7 @@ class Collector {
   std::vector<std::string> exported_hosts_;  // guarded by mutex_
   SharersFile sharers_;                      // before the store, to see whether the disk is new
   BatchStore store_;
-  Thinner thinner_;
+  LogThinner thinner_;
   SpanLedger ledger_;
   PlanBoard plans_;
   WatermarkFile watermark_;

@@ -16,7 +16,7 @@ constexpr uint32_t kFormat = 1;
 
 }  // namespace
 
-void Thinner::Load(Micros now) {
+void LogThinner::Load(Micros now) {
   pb::ThinnedLogs file;
   saved_ = file.ParseFromString(LoadSmallFile(disk_, kThinnedFile).value_or("")) && file.format() == kFormat;
   first_ = saved_ ? file.first_segment() : SegmentOf(SpanOf(now)) + 1;
@@ -24,7 +24,7 @@ void Thinner::Load(Micros now) {
   for (const auto& [id, bytes] : file.bytes()) thinned_[id].bytes = bytes;
 }
 
-void Thinner::Save() {
+void LogThinner::Save() {
   pb::ThinnedLogs file;
   file.set_format(kFormat);
   file.set_first_segment(*first_);
@@ -36,7 +36,7 @@ void Thinner::Save() {
 }
 
 // A note tells of earlier spans, so those before the first log that needs one are of no use.
-void Thinner::ReadNotes(const LogSizes& logs) {
+void LogThinner::ReadNotes(const LogSizes& logs) {
   const auto needs_notes = [&](const LogSizes::value_type& log) {
     return !IsThin(log.first, log.second) || !thinned_.at(log.first).unjudged.empty();
   };
@@ -61,19 +61,19 @@ void Thinner::ReadNotes(const LogSizes& logs) {
   }
 }
 
-bool Thinner::IsJudged(uint64_t run, SpanId span) const {
+bool LogThinner::IsJudged(uint64_t run, SpanId span) const {
   const auto found = judged_before_.find(run);
   return found != judged_before_.end() && span < found->second;
 }
 
-bool Thinner::IsThin(SegmentId id, uint64_t bytes) const {
+bool LogThinner::IsThin(SegmentId id, uint64_t bytes) const {
   const auto found = thinned_.find(id);
   return found != thinned_.end() && found->second.bytes == bytes &&
          std::ranges::none_of(found->second.unjudged,
                               [&](const auto& entry) { return IsJudged(entry.first, entry.second); });
 }
 
-std::optional<std::string> Thinner::Thin(const std::string& batch, SpanByRun& unjudged) const try {
+std::optional<std::string> LogThinner::Thin(const std::string& batch, SpanByRun& unjudged) const try {
   const BatchSummary summary = CheckHead(batch);
   const BatchHeader& header = summary.header;
   if (header.piece.host != kIntakeHost) return ThinBatch(batch);
@@ -87,7 +87,7 @@ std::optional<std::string> Thinner::Thin(const std::string& batch, SpanByRun& un
   return std::nullopt;  // its checksums are right, so that is how its source made it
 }
 
-void Thinner::Step(Micros now, const std::stop_token& stop) {
+void LogThinner::Step(Micros now, const std::stop_token& stop) {
   if (!first_) Load(now);
   const LogSizes logs = store_.Segments();
   std::erase_if(thinned_, [&](const auto& entry) { return !logs.contains(entry.first); });

@@ -17,10 +17,10 @@
 namespace ripplemap {
 
 // Not thread-safe.
-class Thinner {
+class LogThinner {
  public:
   // The references must outlive it.
-  Thinner(Disk& disk, BatchStore& store, Micros message_retention)
+  LogThinner(Disk& disk, BatchStore& store, Micros message_retention)
       : disk_(disk), store_(store), message_retention_(message_retention) {}
 
   // Thins the logs that are due at the site's agreed time. If it throws Error, the next call tries again.

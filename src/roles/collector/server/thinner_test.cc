@@ -107,7 +107,7 @@ class Thinning : public testing::Test {
 
   MemoryDisk disk_;
   std::optional<BatchStore> store_{std::in_place, disk_};
-  std::optional<Thinner> thinner_{std::in_place, disk_, *store_, 0};
+  std::optional<LogThinner> thinner_{std::in_place, disk_, *store_, 0};
 };
 
 TEST_F(Thinning, WaitsForTheMinutesEndAndIsDoneOnce) {

@@ -31,7 +31,7 @@ class Upkeep {
     SpanLedger& ledger;
     SharersFile& sharers;
     OverrunLog& overruns;
-    Thinner& thinner;
+    LogThinner& thinner;
     std::function<bool()> writes_are_stalled;
   };
 
