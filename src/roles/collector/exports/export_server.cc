@@ -119,14 +119,18 @@ void ExportServer::NoteAccount() {
   described_after_ = flows_->sent();
 }
 
+void ExportServer::TakeCatalog() {
+  absl::ReleasableMutexLock lock(&mutex_);
+  std::shared_ptr<const Catalog> catalog = std::move(new_catalog_);
+  const Micros confirmed_at = confirmed_at_;
+  lock.Release();
+  if (catalog) assembler_.SetCatalog(std::move(catalog), clock_.Now());
+  assembler_.ConfirmCatalog(confirmed_at);
+}
+
 void ExportServer::Assemble(const std::stop_token& stop) {
   do {
-    absl::ReleasableMutexLock lock(&mutex_);
-    std::shared_ptr<const Catalog> catalog = std::move(new_catalog_);
-    const Micros confirmed_at = confirmed_at_;
-    lock.Release();
-    if (catalog) assembler_.SetCatalog(std::move(catalog), clock_.Now());
-    assembler_.ConfirmCatalog(confirmed_at);
+    TakeCatalog();
     std::vector<std::string> hosts = assembler_.ExportedHosts(clock_.Now());
     {
       const absl::MutexLock noting(&mutex_);
@@ -181,6 +185,7 @@ void ExportServer::Close() {
   receiver_->CountOverflows();
   receiver_.reset();
   const IntakeBatch last = intake_.Close(clock_.Now());
+  TakeCatalog();
   try {
     bool judged = false;
     while (!judged && assembler_.has_catalog() && SystemClock().Steady() < deadline && is_stored(*pieces_))

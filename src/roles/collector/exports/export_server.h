@@ -55,6 +55,7 @@ class ExportServer {
  private:
   void TakeMessages();
   void NoteAccount();
+  void TakeCatalog();
   void Assemble(const std::stop_token& stop);
   void RemoveConverted();
   void Watch();
