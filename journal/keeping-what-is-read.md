@@ -38,9 +38,9 @@ Only the last was built.
 
 ## Results
 
-The machine was overloaded, so these are bytes and CPU time, from single runs.
+The first figures are from single runs on an overloaded machine, so they are bytes and CPU time.
 
-`bench pipeline --seed 7301 --services 400 --hosts 150 --rate 1e6 --seconds 180 --beforehand` has a tenth of Kestrel's traffic. These are single spans, in MB:
+`bench pipeline --seed 7301 --services 400 --hosts 150 --rate 1e6 --seconds 180 --beforehand` simulates a tenth of Kestrel's traffic. These are single spans of its feed, in MB:
 
 | span at | as sent | thinned | of that, connections | reply trials | the rest |
 | --- | --- | --- | --- | --- | --- |
@@ -52,6 +52,21 @@ What is kept no longer grows when tests ask for whole records. Thinning took 1.2
 
 On real processes, two agents and an exporter of 200 records a second reported to three collectors that kept messages for one minute. One minute's logs and indexes went from 1,235 to 339 kB.
 `flows query --all` gave the same 20,807 lines before, afterwards, and after one collector's disk was replaced and another was killed.
+
+At Kestrel's size, `bench pipeline --seed 21 --cores 12 --seconds 45 --beforehand` ran alternately for 8af1098f and 8deaf468, on a 32-core machine that ran nothing else. It has 2.3 million connections a second.
+The second commit also syncs as soon as the disk is free, where the first paused for 15 ms, and reads from the least busy holder. No log is thinned in so short a run, so the disk for a day is computed from the thinned sizes of its batches.
+
+| | 8af1098f | 8deaf468 |
+| --- | --- | --- |
+| TB for a day | 12.6 | 4.25 |
+| Median acknowledgement, ms | 30, 25, 25 | 10, 8, 9 |
+| Slowest 1%, ms | 1,223, 319, 113 | 411, 146, 165 |
+| Collectors' cores | 2.16, 1.81, 1.84 | 2.10, 2.01, 2.03 |
+| All cores | 8.3, 8.0, 8.4 | 8.5, 8.3, 8.5 |
+| Longest lag of the detectors, s | 7.6, 7.6, 7.7 | 7.5, 7.5, 7.7 |
+
+Recall was 48% in all six, with no false claim and every record read back. The targets were 3 TB and 20 ms, and both are missed.
+We expected the pause to set the tail, as it does for collectors alone. Here it set the median, and the tails overlap. Our guess is that collectors wait for a core while the detectors analyse a span.
 
 ## What is left
 
