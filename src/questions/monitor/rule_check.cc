@@ -110,10 +110,11 @@ class Judge {
       if (to_[id] && from_[id]) throw Error("{:?} is on both sides; put it under except", graph_.name(id));
     }
     const query::Spread& spread = dependents.spread;
+    const ServiceSet proved = ProvedToWait();
     for (const ServiceId id : spread.reached()) {
       if (!from_[id]) continue;
       // Even where no delay passed, a later request may wait for the call.
-      Add(spread.BasisOf(id) >= query::Basis::kPossible, [&] {
+      Add(spread.BasisOf(id) >= query::Basis::kPossible || !proved[id], [&] {
         pb::BlastRadius::Hit hit;
         spread.Describe(id, hit);
         Breach breach = MakeBreach(hit.service(), *hit.path().rbegin(), hit.basis());
@@ -227,6 +228,24 @@ class Judge {
     const pb::Unexplained& traffic = *channel.traffic;
     return channel.from != kNoService ||
            (!traffic.owner().empty() && channel.clients.size() > 1 && !traffic.may_be_another());
+  }
+
+  // Those from which experiments have shown each step to a forbidden callee. A trace alone can be wrong.
+  ServiceSet ProvedToWait() const {
+    ServiceSet reached = to_;
+    std::vector<ServiceId> left;
+    std::ranges::copy_if(graph_.services(), std::back_inserter(left),
+                         [this](ServiceId id) { return to_[id]; });
+    while (!left.empty()) {
+      const ServiceId id = left.back();
+      left.pop_back();
+      for (const query::Call& step : graph_.StepsInto(id)) {
+        if (reached[step.other] || !(step.measured() || step.implied)) continue;
+        reached[step.other] = true;
+        left.push_back(step.other);
+      }
+    }
+    return reached;
   }
 
   // A new call by any of these could make a dependency.

@@ -68,6 +68,16 @@ TEST_F(Rules, AreNotKeptByACallThatPassesNoDelay) {
   EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
 }
 
+TEST_F(Rules, AreInDoubtButNotBrokenByAWaitThatIsOnlyTraced) {
+  AddEdge(map_, "web", "ledger");
+  pb::Trace& trace = *map_.add_traces();
+  trace.set_from("web");
+  trace.set_to("ledger");
+  EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
+  AddEdge(map_, "web", "ledger", "depends");
+  EXPECT_EQ(Verdict(kWebOnLedger), kBroken);
+}
+
 TEST_F(Rules, ADrivesPutsOneInDoubtButBreaksNone) {
   EXPECT_EQ(Verdict("from: 'web' to: 'ledger'"), kKept);
   AddEdge(map_, "web", "ledger", "drives");
