@@ -65,13 +65,16 @@ void PlayRounds(Nemesis& nemesis, std::span<const Round> drills, Schedule& sched
   }
 }
 
-void SetRetention(const Deployment& deployment, const fs::path& cluster, uint32_t minutes) {
+void SetRetention(const Deployment& deployment, const fs::path& cluster, const TrialOptions& options) {
   for (const ClusterNode& node : deployment.nodes) {
     if (node.role != "collector") continue;
     const fs::path file = ripplemap::NodeConfigFile(cluster, node.name);
     ripplemap::pb::Config config = ripplemap::LoadConfig(file);
-    config.mutable_collector()->set_retention_minutes(minutes);
-    config.mutable_collector()->set_message_retention_minutes(minutes);  // they are read back too
+    config.mutable_collector()->set_retention_minutes(options.retention_minutes);
+    // Messages are read back too. 0.5.0 refuses this setting, so an upgrade's trial must end within its
+    // default.
+    if (options.older_program.empty())
+      config.mutable_collector()->set_message_retention_minutes(options.retention_minutes);
     ripplemap::WriteFile(file, ripplemap::ToYaml(config));
   }
 }
@@ -104,7 +107,7 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   const auto prepare = [&](const Deployment& deployment, const fs::path& cluster) {
     DeclareMachines(deployment, cluster, history);
     disks = MakeDisks(deployment, cluster);
-    SetRetention(deployment, cluster, options.retention_minutes);
+    SetRetention(deployment, cluster, options);
   };
   LiveMesh live(mesh, options.seed, out, prepare,
                 {.isolation = options.isolation,
