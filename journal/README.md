@@ -21,6 +21,8 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Bounding the gain](bounding-the-gain.md)
 - [Bursts and twins: two things that a neighbour can't fake](bursts-and-twins.md)
 - [Calls that come back](calls-that-come-back.md)
+- [Why a `depends` edge from links and held replies can be believed](chains-argument.md)
+- [Proving dependence from links, in place of the timing tracer](chains.md)
 - [A second reading of the tests changed after 0.5.0](changed-tests-after-0.5.0.md)
 - [Checking the promises on the new agent, engine and shards](checking-the-new-holds.md)
 - [Checking the promises from outside](checking-the-promises.md)
@@ -38,6 +40,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`depends` from flow records and on real servers](depends-from-flows.md)
 - [Detectors take whole hosts from the leader, and keep them](detector-work.md)
 - [etcd keeps nothing across a restart](disposable-etcd.md)
+- [Proving edges from flow records: the swap](drives.md)
 - [Ending a hold early](ending-a-hold-early.md)
 - [An estimate is no ceiling](estimates-and-bounds.md)
 - [When an etcd member may trust its own disk](etcd-members.md)
@@ -50,19 +53,24 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Calls in the first minute](first-minute.md)
 - [Flow exports: our own decoder, and proof of completeness](flow-exports.md)
 - [The flow store](flow-store.md)
+- [Whose threads an agent follows, and how the rows travel](following.md)
 - [Fooling the new engine](fooling-the-new-engine.md)
 - [Ten times Kestrel, on one mesh](full-size.md)
+- [Gains without pulses](gains-without-pulses.md)
 - [Edges' health, and rules of what should never happen](health-and-rules.md)
 - [Why a `depends` edge from held replies can be believed](held-replies-argument.md)
 - [Proving `depends` by held replies](held-replies.md)
 - [A chart that needs no volumes, and loses and leaves nothing](helm-chart.md)
+- [Holds at the caller](holds-at-the-caller.md)
 - [Identity apart from place](identity-apart-from-place.md)
 - [What idle collectors cost](idle-collectors.md)
 - [A chain of waits is inferred only if the rates leave no way round it](inferred-chains.md)
 - [The injector](injector.md)
 - [Reading the interfaces off the agent's main loop](interfaces-off-the-main-loop.md)
 - [Keeping a CPU awake for a hold](keeping-a-cpu-awake.md)
+- [Collectors keep messages for 15 minutes, and the rest for the day](keeping-what-is-read.md)
 - [What it would take to map kept-alive and UDP calls](kept-alive-and-udp-calls.md)
+- [What the kernel can witness of a wait](kernel-witnesses.md)
 - [Joining, renewal and revocation](keys-that-keep-themselves.md)
 - [What the lab showed, and rates while pods move](kubernetes-trials.md)
 - [Watching Kubernetes, and knowing how far the watch is sure](kubernetes-watch.md)
@@ -157,8 +165,10 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [At ten times the usual size, detectors fall behind on idle cores](bugs/detectors-fall-behind-on-idle-cores.md)
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
+- [The fault test misses connections between a host's own containers](bugs/local-container-calls-miss-from-sealed-spans.md)
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
+- [A controller gave an earlier revision of the settings](bugs/settings-revision-goes-back.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 
 ## Partly fixed
@@ -167,14 +177,15 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [BPF data planes went around the hook, and spans stayed complete](bugs/data-planes-go-around-the-hook.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
+- ["No delay passed" where a later request waits](bugs/ignored-replies-delay-later-requests.md)
 - [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [The outside check failed programs that kept their promises](bugs/outside-check-demanded-too-much.md)
 - [Most parsers had no fuzzer](bugs/parsers-without-fuzzers.md)
 - [A request of many exchanges counts as several](bugs/paused-request-held-over-5-ms.md)
 - [The agent's qdisc clashed with the CNI bandwidth plugin's](bugs/qdisc-clashes-with-bandwidth-plugin.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
-- [A retest with no bets removed true edges](bugs/resting-hosts-retest-removed-true-edges.md)
 - [A call that comes back by an unseen way is held twice](bugs/returning-call-held-twice.md)
+- [A blocked call was taken for a wait, though its timeout ended first](bugs/witness-trusted-a-sleep-that-a-timeout-ends.md)
 - [Some work on a span grew with the square of its rows](bugs/work-grows-faster-than-a-spans-rows.md)
 
 ## Closed as a stated limit
@@ -288,6 +299,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Denying a proved caller's host got no warning](bugs/deny-of-proved-host-silent.md)
 - [`dependencies` denied a call that the map had](bugs/dependencies-denies-recorded-call.md)
 - [A deposed leader that could not reach etcd kept all the detectors](bugs/deposed-leader-keeps-detectors.md)
+- [A running detector took a database's greetings for summonses](bugs/detectors-took-greetings-for-summonses.md)
 - [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
@@ -373,6 +385,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [The fault checker passed a cluster that stood still during one machine's fault](bugs/fault-checker-misses-a-standstill.md)
 - [A peer's word that a run was finished hid flows that it had never seen](bugs/finished-run-hides-later-batches.md)
+- [A crashed collector's waiting flows were filed by a later catalog](bugs/finished-run-takes-a-later-catalog.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
 - [Flow records gave a false `depends` beside traffic that they don't time](bugs/flow-records-beside-untimed-traffic.md)
 - [Flow records give `depends` for a call that nobody awaits](bugs/flows-give-an-unawaited-call-a-dependency.md)
@@ -431,6 +444,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An idle etcd that shrank from three members to one never served again](bugs/idle-etcd-forgets-a-removal.md)
 - [An idle connection made suspects of a whole host for a day](bugs/idle-socket-made-suspects.md)
 - [An idle standby was no instance](bugs/idle-standby-unguarded.md)
+- [A young map had suspects that no real path explained](bugs/idle-workers-connections-had-no-owner.md)
 - [Repeated calls made a false `inferred` row](bugs/inferred-from-repeated-calls.md)
 - [Unknown rates made a false `inferred` row](bugs/inferred-from-unknown-rates.md)
 - [Restarting nodes in the order that `init` listed them stalled](bugs/init-lists-controllers-before-etcd.md)
@@ -470,9 +484,11 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A client on the same host switched off the check for a neighbour in step](bugs/local-client-hides-neighbour-in-step.md)
 - [The default rules cut containers that call a service on their own host](bugs/local-containers-address-lost.md)
 - [A locked-down kernel's refusal was blamed on its version](bugs/lockdown-blamed-on-the-version.md)
+- [A lone survivor judged one span of a lost peer's flows](bugs/lone-survivor-judges-one-span.md)
 - [A worker with a long command got other workers' calls](bugs/long-command-takes-other-workers.md)
 - [After many large commands, etcd's members could not restart](bugs/long-etcd-log-blocks-restart.md)
 - [A long history could never be restored](bugs/long-history-never-restores.md)
+- [The losing marks of a step over a Unix socket went missing](bugs/losing-marks-of-a-unix-step-went-missing.md)
 - [A second lost disk counted the first one's exports again](bugs/lost-disk-counted-again.md)
 - [One old file that every controller had lost failed every later backup](bugs/lost-file-blocks-backups.md)
 - [The cure for one lost file discarded all later versions](bugs/lost-file-procedure-discards-map.md)
@@ -498,6 +514,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Naming a running cluster stopped its map and ended its exemptions](bugs/naming-a-running-cluster.md)
 - [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
 - [A second program on an adopted port was taken for the first](bugs/neighbour-on-the-same-port.md)
+- [A neighbour's wait for a service that calls itself could never be proved](bugs/neighbours-of-a-self-caller-get-no-marks.md)
 - [Nested jumps took all of the API's threads](bugs/nested-jumps-hang-api.md)
 - [A host with IPv6 had complete spans by NetFlow v5](bugs/netflow-v5-hides-ipv6.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
@@ -604,6 +621,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
 - [An exempt pod was held while it started again in a new sandbox](bugs/restarted-exempt-pod-was-held.md)
 - [Restarts of a detector kept an old rate current](bugs/restarts-keep-an-old-rate.md)
+- [A retest with no bets removed true edges](bugs/resting-hosts-retest-removed-true-edges.md)
 - [A restore dropped the backup's rules](bugs/restore-drops-exemption-rules.md)
 - [A restore dropped the hosts that had joined since the backup](bugs/restore-drops-joined-hosts.md)
 - [`restore` dropped a new cluster's pause and exemption](bugs/restore-drops-new-clusters-pause.md)
@@ -637,6 +655,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A host whose unanswered join was revoked could never join](bugs/revoked-pending-key-blocks-joining.md)
 - [Commands trust a revoked server, and open connections to one last](bugs/revoked-server-keeps-connections.md)
 - [`revoke tokens` misses a token that was made while the clock was fast](bugs/revoked-token-survives-fast-clock.md)
+- [Rounded starts made an outside server a client](bugs/rounded-starts-turn-a-call-round.md)
 - [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
 - [A rule was kept while nobody watched](bugs/rule-kept-while-host-is-silent.md)
 - [A rule was kept though calls through an ignored interface broke it](bugs/rule-kept-with-an-ignored-interface.md)
@@ -702,6 +721,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
 - [The stored evidence of a `depends` didn't prove it](bugs/steps-of-a-chain-were-not-proved.md)
+- [Rules that were written while a container was stopped left its own address open](bugs/stopped-container-lost-its-address.md)
 - [A stopping agent keeps the kernel's lock on interfaces for half a second](bugs/stopping-agent-keeps-the-interface-lock.md)
 - [Clients with no token made the API refuse every large answer](bugs/strangers-block-large-answers.md)
 - [A stray comma filled a controller's memory](bugs/stray-comma-fills-controller.md)
@@ -710,6 +730,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A subscriber kept the proof that its earlier requests had earned](bugs/subscriber-keeps-its-requests-proof.md)
 - [A subscriber won its bets by being slower than another client](bugs/subscriber-slower-than-a-loop.md)
 - [A term could begin without a confirmed pause or exemption](bugs/term-begins-without-a-pause.md)
+- [A test expected both ends to list a reply whose request came before the agent](bugs/test-expects-a-reply-from-before-the-agent.md)
 - [The test of a detector that is cut off had a race](bugs/test-of-a-cut-off-detector-had-a-race.md)
 - [Three tests failed now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
