@@ -24,6 +24,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Why a `depends` edge from links and held replies can be believed](chains-argument.md)
 - [Proving dependence from links, in place of the timing tracer](chains.md)
 - [A second reading of the tests changed after 0.5.0](changed-tests-after-0.5.0.md)
+- [A second reading of the tests that changed with the kernel's links](changed-tests-with-links.md)
 - [Checking the promises on the new agent, engine and shards](checking-the-new-holds.md)
 - [Checking the promises from outside](checking-the-promises.md)
 - [Checks of the merged code, after held replies](checks-after-held-replies.md)
