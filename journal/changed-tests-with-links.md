@@ -43,3 +43,5 @@ The authors mended the others after the first reading, and the reader read the r
 - **`ProvesAChainWithItsGains`** is weaker with cause: only the interval's width goes unchecked under stalls.
 - **`ACorrectedEntryIsProvedAgain`** is weaker with cause. It runs without stalls, as it first did, and a twin with stalls demands that no true edge leaves. Nothing shows that an edge is proved again under stalls.
 - **The outside check's edits since 6ff57dd6** are as strict. They follow a renamed reason for drops and a file that replaced another, and they drop the figures of pulses. The demands on each client's share are unchanged.
+
+After this reading, both limits in `witnesses_test.py` were tightened. The consumer may misplace 4 rows, where six runs had at most 1 of 75, and the earlier call in Go has its floor of 30% again.

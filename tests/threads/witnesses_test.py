@@ -20,7 +20,9 @@ def play(runtime: str, cells: str) -> dict[str, Score]:
 
 
 class WitnessesTest(unittest.TestCase):
-    def check(self, runtime: str, least: dict[str, float], false: str = "", callees: str = "B C") -> None:
+    def check(
+        self, runtime: str, least: dict[str, float], false: str = "", callees: str = "B C"
+    ) -> dict[str, Score]:
         """`least` has the share of calls that each true cell must have released."""
         false_cells = [f"false-{mode}" for mode in false.split()]
         scores = play(runtime, f"^({'|'.join([*least, *false_cells])})$")
@@ -33,7 +35,8 @@ class WitnessesTest(unittest.TestCase):
             # A wrong witness may come by chance. A rule that is fooled gives dozens.
             self.assertLessEqual(score.false_releases(), 2, name)
             # Until a consumer has idled for a while, a callee may be taken for its queue.
-            self.assertLessEqual(score.misplaced, score.calls["B"] // 2 if runtime == "consumer" else 2, name)
+            self.assertLessEqual(score.misplaced, 4 if runtime == "consumer" else 2, name)
+        return scores
 
     def test_python_threads(self) -> None:
         self.check("gunicorn", {"busy-5": 0.6, "uneven-nap": 0.4, "parallel-5": 0.05}, "timer")
@@ -45,7 +48,8 @@ class WitnessesTest(unittest.TestCase):
         self.check("go-http", {"light-0": 0.2}, "forget timer compute")
 
     def test_go_with_calls_in_the_handler(self) -> None:
-        self.check("go-direct", {"busy-5": 0.5}, "timer optional padded", callees="B")
+        scores = self.check("go-direct", {"busy-5": 0.5}, "timer optional padded", callees="B")
+        self.assertGreaterEqual(scores["busy-5"].share("C", RELEASED), 0.3)
 
     def test_node(self) -> None:
         self.check("node", {"light-0": 0.2, "light-20": 0.05}, "timer commit compute")
