@@ -166,7 +166,6 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [At ten times the usual size, detectors fall behind on idle cores](bugs/detectors-fall-behind-on-idle-cores.md)
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
-- [The fault test misses connections between a host's own containers](bugs/local-container-calls-miss-from-sealed-spans.md)
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
 - [A controller gave an earlier revision of the settings](bugs/settings-revision-goes-back.md)
@@ -483,6 +482,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [With exports, a call to a neighbour is missed as a door](bugs/local-call-is-no-door.md)
 - [With connections alone, a local service got its client's next call](bugs/local-callee-gets-its-clients-call.md)
 - [A client on the same host switched off the check for a neighbour in step](bugs/local-client-hides-neighbour-in-step.md)
+- [The fault test counted a call between a host's own containers twice](bugs/local-container-calls-miss-from-sealed-spans.md)
 - [The default rules cut containers that call a service on their own host](bugs/local-containers-address-lost.md)
 - [A locked-down kernel's refusal was blamed on its version](bugs/lockdown-blamed-on-the-version.md)
 - [A lone survivor judged one span of a lost peer's flows](bugs/lone-survivor-judges-one-span.md)

@@ -75,12 +75,11 @@ WireTap::Device WireTap::DeviceOf(int ifindex) {
   return device->second;
 }
 
-// A call between two containers of one host never comes to the wire. Each of them has a record of it, with
-// the published port as its server.
+// A call between two containers of one host never comes to the wire. It has one record, with the published
+// port as its server. Its SYN is seen again at the callee, where it has the bridge's address.
 void WireTap::AddSyn(Device device, Segment syn) {
   if (device == Device::kContainer && IsContainerAddress(syn.from.address)) {
-    if (syn.to.address != address_ && !IsContainerAddress(syn.to.address)) return;
-    syn.to.address = address_;
+    if (syn.to.address != address_) return;
   } else if (device != Device::kWire) {
     return;
   }
