@@ -9,3 +9,5 @@ State: fixed
 **Cause.** The checker was wrong. An agent gives such a call one local record, under the addresses that the caller dialed. The checker also expected one for the masqueraded SYN at the callee's interface.
 
 **Fix.** It counts the SYN only as the caller sent it. The same run then matched all 65,397 connections, with none missing and none too many.
+
+A second reader (a model) agreed, and found that a lost or doubled record would still be noticed.
