@@ -49,6 +49,10 @@ These runs had five cores of a machine with a load of 65 to 126. The first two t
 
 The last run's four wrong rows all lead to one forgotten call of an event loop, so the rule for tracing below is not enough. In the run of six minutes, `depends` rose by the minute as 4, 25, 38, 44, 50 and 56. In the first, the bank's hosts rested for 44% of the time, with 21% of the CPU stolen, so it got 565 holds. Its proofs did include both servers behind Unix sockets, and both consumers.
 
+At 85838edc the bank ran for the full 20 minutes, beside a run of CI, with 2% of its CPU stolen and no host at rest. It got 2,362 holds, none over 5 ms, and no false claim.
+It proved 73 of 89 pairs and 30 of the 34 direct ones, where 0.5.0 had 13 and 12. The count was 59 after five minutes and 71 after ten. Rows covered 84 pairs, and 84 of the 88 rows were right.
+Most of the 16 misses lead through the event loop with 12 ms of work, or through the service that calls itself.
+
 ## Decisions
 
 - **Unheld traffic finds the chains.** The old relays carried only trials, so every link had to be held for ever in case a chain led through it. Now the mapper names the unfinished steps.
