@@ -169,6 +169,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
 - [A controller gave an earlier revision of the settings](bugs/settings-revision-goes-back.md)
+- [A sidecar halves a service's estimated gain](bugs/sidecar-halves-the-estimated-gain.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 
 ## Partly fixed
