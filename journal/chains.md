@@ -52,6 +52,7 @@ The last run's four wrong rows all lead to one forgotten call of an event loop, 
 At 85838edc the bank ran for the full 20 minutes, beside a run of CI, with 2% of its CPU stolen and no host at rest. It got 2,362 holds, none over 5 ms, and no false claim.
 It proved 73 of 89 pairs and 30 of the 34 direct ones, where 0.5.0 had 13 and 12. The count was 59 after five minutes and 71 after ten. Rows covered 84 pairs, and 84 of the 88 rows were right.
 Most of the 16 misses lead through the event loop with 12 ms of work, or through the service that calls itself.
+With `--stalls 1`, on a quieter machine, it proved the same numbers, all within nine minutes. Two of its 2,085 holds overran, as two of 0.5.0's 5,488 had under those stalls.
 
 ## Decisions
 
