@@ -11,11 +11,12 @@ namespace ripplemap {
 // How much the kernel saw of the reply's part in the answer.
 enum class Witness : uint8_t {
   kUnknown,
-  kIgnored,  // the whole answer left before the reply had been read
+  kIgnored,  // the whole answer left before the reply had been read, and the handler was free by then
   // Links lead from the reply to the answer. That is no proof of a wait, since the answer may only have been
   // queued behind the work on the reply.
   kLinked,
   // They do, and nothing but this reply could have let the request go on, at every step up to the answer.
+  // A later sleep or call may still absorb the reply's delay.
   kReleased,
 };
 
@@ -43,6 +44,7 @@ struct CallTrace {
   Offset replied = 0;        // when the reply was there to be read
   Offset resumed = kNever;   // when the request's work first went on after `idle_since`
   Offset answered = kNever;  // when the answer was sent
+  Offset patience = 0;       // for this long after `replied`, no timer of the process was due
   Carrier call = Carrier::kNetwork;
   Carrier request = Carrier::kNetwork;
   Witness witness = Witness::kUnknown;
