@@ -16,18 +16,15 @@ struct ListOptions : QuestionOptions {
   static constexpr size_t kRowsOnAScreen = 10;
 
   void AddOptions(CLI::App& command) {
-    CLI::Option* everything =
-        command.add_flag("--all", all, "Show every row, and all that the map doesn't know");
+    QuestionOptions::AddOptions(command);
     command
         .add_option("--limit", rows,
                     fmt::format("The most rows (default: {} in a table, and else all)", kRowsOnAScreen))
         ->check(CLI::Range(1, INT32_MAX).description(""))
-        ->excludes(everything);
+        ->excludes("--all");
     AddReverseDnsOption(command, reverse_dns);
-    QuestionOptions::AddOptions(command);
   }
 
-  bool brief() const { return format == "table" && !all; }
   size_t limit() const { return rows > 0 ? rows : brief() ? kRowsOnAScreen : query::kNoLimit; }
 
   void Show(const auto& answer, report::Report report) const {
@@ -41,7 +38,6 @@ struct ListOptions : QuestionOptions {
     Show(answer, format == "table" ? report::DescribeForPeople(answer) : report::Describe(answer));
   }
 
-  bool all = false;
   uint32_t rows = 0;
 };
 

@@ -102,6 +102,8 @@ void QuestionOptions::AddOptions(CLI::App& command, const std::vector<std::strin
 void QuestionOptions::AddFormats(CLI::App& command, const std::vector<std::string>& formats) {
   format = formats.front();
   command.add_option("--format", format)->check(CLI::IsMember(formats))->capture_default_str();
+  if (format == "table")
+    command.add_flag("--all", all, "Show every detail, and all that the map doesn't know");
 }
 
 void QuestionOptions::Ask(const std::string& name, api::Query query,

@@ -43,7 +43,7 @@ inline api::Query::value_type LimitOf(size_t rows) {
 }
 
 struct QuestionOptions {
-  // `formats` are the choices of --format; the first is the default.
+  // `formats` are the choices of --format; the first is the default. With a table comes --all.
   void AddFormats(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
   // Adds the source's options and --at too.
   void AddOptions(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
@@ -62,6 +62,8 @@ struct QuestionOptions {
     return answer;
   }
 
+  // A brief answer has one line of what is unknown, and no table that is a detail.
+  bool brief() const { return format == "table" && !all; }
   template <typename Answer>
   void Print(const Answer& answer) const {
     Print(answer, report::Describe(answer));
@@ -73,6 +75,7 @@ struct QuestionOptions {
   uint32_t version = kNewestVersion;
   std::string format;
   std::string reverse_dns;
+  bool all = false;
 };
 
 }  // namespace ripplemap

@@ -105,7 +105,8 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
   IndexEdges();
   for (const pb::Catalog::DeclaredCall& call : map_->catalog().declared()) {
     const auto [from, to] = std::pair(Find(call.from()), Find(call.to()));
-    if (from != kNoService && to != kNoService && from != to) nodes_[to].declared_callers.push_back(from);
+    if (from != kNoService && to != kNoService && from != to)
+      nodes_[to].declared_callers.emplace_back(from, &call);
   }
   const auto intern_ends = [this](const auto& pairs) {
     for (const auto& pair : pairs) {
@@ -382,7 +383,7 @@ void Graph::AddLeaps(Node& node, std::vector<size_t>& places) {
     }
     node.steps_into[places[from]].traced = true;
   }
-  for (const ServiceId caller : node.declared_callers) {
+  for (const auto& [caller, declared] : node.declared_callers) {
     if (places[caller] != kAbsent) continue;
     places[caller] = node.steps_into.size();
     node.steps_into.push_back({.other = caller, .standing = Standing::kDeclared, .leap = true});
@@ -425,8 +426,11 @@ ServiceId Graph::Intern(const std::string& name) {
 }
 
 const pb::ClusterStatus::MapSummary& Graph::summary() const {
-  std::call_once(summary_->computed, [this] { summary_->value = SummarizeMap(*map_); });
-  return summary_->value;
+  struct Summary {
+    explicit Summary(const Graph& graph) : value(SummarizeMap(graph.map())) {}
+    pb::ClusterStatus::MapSummary value;
+  };
+  return Derived<Summary>().value;
 }
 
 std::vector<const Channel*> Graph::MaybeInto(std::span<const ServiceId> ids) const {

@@ -16,6 +16,7 @@
 #include "proto/controller.pb.h"
 #include "proto/map.pb.h"
 #include "questions/query/call_rate.h"
+#include "questions/query/made_once.h"
 
 namespace ripplemap::query {
 
@@ -60,6 +61,8 @@ struct Call {
   bool stale = false;
   bool stopped = false;
   StepRates rates;
+  const pb::Catalog::DeclaredCall* declared = nullptr;
+  bool optional = false;  // it is declared so, or it is a leap that can only have come through such calls
 
   bool measured() const { return standing == Standing::kWaits || depends != nullptr; }
   bool waits() const { return measured() || implied || traced; }
@@ -134,6 +137,8 @@ class Graph {
   std::span<const Ceiling> CeilingsFrom(ServiceId id) const { return Walked(nodes_[id].ceilings_from); }
   // Whether a good part of its requests come from clients that are no service, or may.
   bool IsEntryPoint(ServiceId id) const { return nodes_[id].entry_point; }
+  // The rate of those.
+  Interval UsersRequestsTo(ServiceId id) const { return nodes_[id].users_per_s; }
   // Sorted.
   std::span<const std::string> label_keys() const { return label_keys_; }
   std::span<const HostId> HostsOf(ServiceId id) const;
@@ -163,6 +168,14 @@ class Graph {
   std::vector<const Channel*> MaybeInto(std::span<const ServiceId> ids) const;
   std::vector<const Channel*> MaybeInto(ServiceId id) const { return MaybeInto({&id, 1}); }
 
+  // A further index, which is made from the graph on first use and then shared. The graph must not be moved
+  // afterwards.
+  template <typename Index>
+  const Index& Derived() const {
+    const auto make = [this] { return std::make_shared<const Index>(*this); };
+    return *static_cast<const Index*>(derived_->Get(typeid(Index), make));
+  }
+
   // Returns kNoService if there is none.
   ServiceId Find(const std::string& name) const;
   // Throws UnknownName.
@@ -174,6 +187,7 @@ class Graph {
     const pb::Catalog::Service* entry;
     Interval requests_per_s;
     Interval requests_range;
+    Interval users_per_s;
     std::vector<Arc> incoming;
     std::vector<Arc> outgoing;
     std::vector<Call> steps_into;
@@ -184,7 +198,7 @@ class Graph {
     std::vector<Ceiling> ceilings_into;
     std::vector<Ceiling> ceilings_from;
     std::vector<const Channel*> unexplained;
-    std::vector<ServiceId> declared_callers;
+    std::vector<std::pair<ServiceId, const pb::Catalog::DeclaredCall*>> declared_callers;
     bool untested = false;
     bool entry_point = false;
   };
@@ -205,6 +219,7 @@ class Graph {
   void IndexTraces();
   void IndexSteps();
   void MarkImpliedWaits();
+  void MarkOptionalLeaps();
   void SortNames(const Graph* earlier);
   // `places` has each caller's position among the node's steps.
   void AddSteps(ServiceId to, std::vector<size_t>& places);
@@ -220,11 +235,6 @@ class Graph {
   std::vector<Channel> unexplained_;
   std::vector<const Channel*> outside_calls_;
   std::vector<std::string> label_keys_;
-  struct Summary {
-    std::once_flag computed;
-    pb::ClusterStatus::MapSummary value;
-  };
-  std::unique_ptr<Summary> summary_ = std::make_unique<Summary>();
   absl::flat_hash_map<uint32_t, std::vector<const Channel*>> unlisted_by_port_;
   absl::flat_hash_map<ServiceId, std::vector<const Channel*>> public_by_service_;
   // These four are by host.
@@ -235,6 +245,7 @@ class Graph {
   std::vector<bool> partly_watched_;
   absl::flat_hash_map<std::string, ServiceId> by_name_;
   absl::flat_hash_set<std::string> retired_;
+  std::unique_ptr<MadeOnce> derived_ = std::make_unique<MadeOnce>();
 };
 
 }  // namespace ripplemap::query

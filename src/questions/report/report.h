@@ -34,6 +34,7 @@ struct Table {
   std::vector<std::string> columns;
   std::vector<std::vector<Cell>> rows;
   std::vector<std::string> notes;  // for people, below the rows
+  bool detail = false;             // a brief answer leaves it out
 };
 
 struct Report {
