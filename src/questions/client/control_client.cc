@@ -107,7 +107,9 @@ class ControlClient final : public ClusterClient {
   pb::HealthCounts GetHealth(const pb::HealthRequest& request) override {
     return Ask(&Stub::GetHealth, request);
   }
-  pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty(), Failover::kQuickTimeout); }
+  pb::Settings GetSettings() override {
+    return Ask(&Stub::GetSettings, pb::SettingsRequest(), Failover::kQuickTimeout);
+  }
   uint64_t BeginCommand() override { return *Tied({}, AboutNow()).revision; }
   uint64_t older_answers() const override { return older_answers_; }
   pb::Catalog GetCatalog() override { return Ask(&Stub::GetCatalog, Empty()); }
@@ -188,11 +190,17 @@ class ControlClient final : public ClusterClient {
     return reply;
   }
 
+  uint64_t SafeRevision() {
+    pb::SettingsRequest request;
+    request.set_earlier_will_do(true);
+    return Ask(&Stub::GetSettings, request, Failover::kQuickTimeout).revision();
+  }
+
   // The revision of a change that is not yet safe may go to another, which this command could then undo. Only
   // a pause, which must wait for nothing, takes that risk.
   Basis Tied(Basis basis, Micros moment) {
     if (basis.revision) return basis;
-    const uint64_t safe = moment == kNever ? std::numeric_limits<uint64_t>::max() : GetSettings().revision();
+    const uint64_t safe = moment == kNever ? std::numeric_limits<uint64_t>::max() : SafeRevision();
     basis.revision = std::min(safe, RevisionBefore(failover_, moment));
     return basis;
   }

@@ -109,7 +109,7 @@ TEST_F(Controllers, ACatalogThatRenamesAnExemptServiceNeedsItsHeir) {
 
 TEST_F(Controllers, APausePassesAStuckController) {
   struct Stuck final : pb::Controller::Service {
-    grpc::Status GetSettings(grpc::ServerContext* context, const google::protobuf::Empty*,
+    grpc::Status GetSettings(grpc::ServerContext* context, const pb::SettingsRequest*,
                              pb::Settings*) override {
       given = context->deadline() - std::chrono::system_clock::now();
       while (!context->IsCancelled()) SleepFor(10 * kMillisecond);
@@ -135,7 +135,7 @@ class SlowCommands : public Controllers {
       std::call_once(once, meanwhile);
       return {grpc::UNAVAILABLE, "frozen"};
     }
-    grpc::Status GetSettings(grpc::ServerContext*, const google::protobuf::Empty*,
+    grpc::Status GetSettings(grpc::ServerContext*, const pb::SettingsRequest*,
                              pb::Settings* reply) override {
       reply->set_revision(kOwnRevision);
       return grpc::Status::OK;

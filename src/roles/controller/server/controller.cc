@@ -278,10 +278,10 @@ pb::HealthCounts Controller::GetHealth(const pb::HealthRequest& request) {
   return GatherHealth(request, parts_.name, *shards_, parts_.peers);
 }
 
-pb::Settings Controller::GetSettings() {
+pb::Settings Controller::GetSettings(const pb::SettingsRequest& request) {
   const pb::ReplicaRecord own = parts_.replica.Describe();
   Snapshot snapshot = Current();
-  const bool head_will_do = HeadLacksOnlyPauses(snapshot);
+  const bool head_will_do = request.earlier_will_do() && HeadLacksOnlyPauses(snapshot);
   if (!SecureSettings(snapshot, archive_, editor_) && !head_will_do)
     throw Unavailable("{}", kSettingsInDoubt);
   AddPauses(own, snapshot.settings.value);

@@ -46,7 +46,8 @@ class Controller final : public Control {
   pb::ClusterStatus GetStatus() override;
   pb::ExperimentList GetExperiments() override;
   pb::HealthCounts GetHealth(const pb::HealthRequest& request) override;
-  pb::Settings GetSettings() override;
+  pb::Settings GetSettings() override { return GetSettings({}); }
+  pb::Settings GetSettings(const pb::SettingsRequest& request);
   pb::Catalog GetCatalog() override;
   pb::CatalogList GetRecentCatalogs() override;
   uint64_t PeekRevision() override;

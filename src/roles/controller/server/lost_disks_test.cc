@@ -227,8 +227,9 @@ TEST_F(Controllers, WithOneCopyAPauseActsButNoSettingIsConfirmed) {
   (*exempt.mutable_budget_ppm())["s0"] = 0;
   EXPECT_THAT([&] { alone.ChangeSettings(exempt); }, FailsWith("too few controllers"));
   EXPECT_THAT([&] { alone.ChangeSettings(Pause()); }, FailsWith("second copy"));
-  EXPECT_TRUE(alone.GetSettings().policy().paused());
-  EXPECT_THAT(alone.GetSettings().policy().budget_ppm(), testing::IsEmpty());
+  EXPECT_TRUE(alone.GetStatus().policy().paused());
+  EXPECT_THAT(alone.GetStatus().policy().budget_ppm(), testing::IsEmpty());
+  EXPECT_THAT([&] { alone.GetSettings(); }, FailsWith("too few controllers"));
 }
 
 class UnconfirmedChange : public Controllers {

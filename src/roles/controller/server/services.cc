@@ -100,8 +100,9 @@ class ControlService final : public pb::Controller::Service {
                    pb::HealthCounts* reply) override {
     return Serve(context, kReaders, reply, [&] { return controller_.GetHealth(*request); });
   }
-  Status GetSettings(ServerContext* context, const Empty* /*request*/, pb::Settings* reply) override {
-    return Serve(context, kReaders, reply, [&] { return controller_.GetSettings(); });
+  Status GetSettings(ServerContext* context, const pb::SettingsRequest* request,
+                     pb::Settings* reply) override {
+    return Serve(context, kReaders, reply, [&] { return controller_.GetSettings(*request); });
   }
   Status GetRevision(ServerContext* context, const Empty* /*request*/, pb::Revision* reply) override {
     return Serve(context, kReaders, reply, [&] { return controller_.GetRevision(); });
