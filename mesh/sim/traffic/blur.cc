@@ -133,8 +133,7 @@ void ApplyClock(const Host& host, Micros elapsed, ripplemap::Channel& channel) {
 void ApplyClock(const Host& host, Micros elapsed, std::vector<ripplemap::CallTrace>& traces) {
   ConvertTimes(host, elapsed, [&](const auto& read) {
     for (ripplemap::CallTrace& trace : traces) {
-      for (Offset* time :
-           {&trace.called, &trace.idle_since, &trace.replied, &trace.resumed, &trace.answered}) {
+      for (Offset* time : {&trace.called, &trace.replied, &trace.resumed, &trace.answered}) {
         if (*time != ripplemap::CallTrace::kNever) *time = read(*time);
       }
     }

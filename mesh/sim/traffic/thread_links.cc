@@ -138,14 +138,14 @@ class Linker {
                                                         .called = call.at,
                                                         .replied = call.replied,
                                                         .answered = answered});
-      const Offset next_send = TimeWork(steps, call, trace);
+      const auto [last_send, next_send] = TimeWork(steps, call, trace);
       const bool misleads = closes && call.end <= answered && !call.on_path &&
                             (call.strayed || (!blocks_ && IsLastRead(call.end, answered)));
       trace.closed = closes && (blocks_ || !has_tick || misleads);
       if (answered < call.end) {
         trace.witness = Witness::kIgnored;
       } else if (call.on_path) {
-        const Offset quiet_from = std::max(trace.idle_since, call.replied - kQuietBefore);
+        const Offset quiet_from = std::max(last_send, call.replied - kQuietBefore);
         const bool released = blocks_ || IsAlone(call.answer, quiet_from, next_send);
         trace.witness = released ? Witness::kReleased : Witness::kLinked;
       } else if (misleads) {
@@ -154,11 +154,11 @@ class Linker {
     }
   }
 
-  // Sets `idle_since` and `resumed`, and returns when the request next sent something. A blocked thread takes
+  // Sets `resumed`, and returns the request's sends before and after the reply. A blocked thread takes
   // no part in the calls that it left to others.
-  Offset TimeWork(std::span<const Step> steps, const Step& call, CallTrace& trace) const {
+  std::pair<Offset, Offset> TimeWork(std::span<const Step> steps, const Step& call, CallTrace& trace) const {
     Offset next_send = CallTrace::kNever;
-    trace.idle_since = call.at;
+    Offset last_send = call.at;
     trace.resumed = call.end;
     const auto runs = [&](Offset from, Offset until) {
       if (until > call.replied) trace.resumed = std::min(trace.resumed, std::max(from, call.replied));
@@ -169,10 +169,10 @@ class Linker {
       runs(step.at, step.at);
       runs(step.end, step.end);
       if (step.kind != Kind::kCall && step.kind != Kind::kAnswer) continue;
-      if (step.at <= call.replied) trace.idle_since = std::max(trace.idle_since, step.at);
+      if (step.at <= call.replied) last_send = std::max(last_send, step.at);
       if (step.at >= call.end) next_send = std::min(next_send, step.at);
     }
-    return next_send;
+    return {last_send, next_send};
   }
 
   bool IsLastRead(Offset read, Offset before) const {

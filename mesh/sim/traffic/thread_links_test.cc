@@ -56,7 +56,7 @@ TEST(ThreadLinks, RowsHaveTheNamesAndTimesOfTheRecordedMessages) {
   for (const CallTrace& trace : span.traces) {
     EXPECT_TRUE(replies[0].contains({trace.reply, trace.replied}));
     EXPECT_TRUE(trace.answered >= kWholeSpan || replies[1].contains({trace.answer, trace.answered}));
-    EXPECT_LE(trace.idle_since, trace.replied);
+    EXPECT_LE(trace.called, trace.replied);
     EXPECT_GE(trace.resumed, trace.replied);
   }
 }

@@ -40,9 +40,8 @@ struct CallTrace {
   uint32_t reply = 0;        // the names of the call's reply and of the request's answer, as in Message
   uint32_t answer = 0;
   Offset called = 0;         // when the call's last message before this reply was sent
-  Offset idle_since = 0;     // from then until `replied`, the request sent nothing
   Offset replied = 0;        // when the reply was there to be read
-  Offset resumed = kNever;   // when the request's work first went on after `idle_since`
+  Offset resumed = kNever;   // when the request's work first went on after `replied`
   Offset answered = kNever;  // when the answer was sent
   Offset patience = 0;       // for this long after `replied`, no timer of the process was due
   Carrier call = Carrier::kNetwork;

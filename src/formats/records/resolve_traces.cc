@@ -25,9 +25,8 @@ void AddTraces(const HostOwners& owners, std::span<const Batch> batches, HostSpa
       trace.unix_server = owners.Find(batch, trace.unix_server);
       const Offset until = span.owners[trace.owner].followed_until;
       if (until > 0 && trace.replied < until &&
-          std::ranges::all_of(
-              std::array{trace.called, trace.idle_since, trace.replied, trace.resumed, trace.answered},
-              is_sane))
+          std::ranges::all_of(std::array{trace.called, trace.replied, trace.resumed, trace.answered},
+                              is_sane))
         span.traces.push_back(trace);
     }
   }

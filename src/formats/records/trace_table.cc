@@ -22,10 +22,10 @@ enum Packed : uint8_t {
   kReplyLags,
   kAnswerSteps,
   kAnswerLags,
-  kNames,    // for each reply or answer that is not listed
-  kTimes,    // for the same, from the time before
-  kCalled,   // from `called` until `idle_since`
-  kIdle,     // from `idle_since` until `replied`
+  kNames,   // for each reply or answer that is not listed
+  kTimes,   // for the same, from the time before
+  kCalled,  // until `replied`
+  kPatience,
   kResumed,  // from `replied`, unless it is kNever
   kPackedColumns,
 };
@@ -126,8 +126,8 @@ std::string EncodeTraces(const Batch& batch) {
     columns[kFlags].Put(FlagsOf(trace));
     replies.Put(trace.reply, trace.replied, columns);
     answers.Put(trace.answer, trace.answered, columns);
-    columns[kCalled].Put(static_cast<uint32_t>(trace.idle_since) - trace.called);
-    columns[kIdle].Put(static_cast<uint32_t>(trace.replied) - trace.idle_since);
+    columns[kCalled].Put(static_cast<uint32_t>(trace.replied) - trace.called);
+    columns[kPatience].Put(trace.patience);
     if (trace.resumed != CallTrace::kNever) columns[kResumed].Put(Distance(trace.replied, trace.resumed));
   }
   Column owners;
@@ -174,8 +174,8 @@ void DecodeTraces(std::string_view bytes, Batch& batch) {
     trace.call = CarrierIn(flags >> kCallShift);
     std::tie(trace.reply, trace.replied) = replies.Get(columns);
     std::tie(trace.answer, trace.answered) = answers.Get(columns);
-    trace.idle_since = static_cast<Offset>(trace.replied - columns[kIdle].Get());
-    trace.called = static_cast<Offset>(trace.idle_since - columns[kCalled].Get());
+    trace.called = static_cast<Offset>(trace.replied - columns[kCalled].Get());
+    trace.patience = static_cast<Offset>(columns[kPatience].Get());
     if ((flags & kNeverResumed) == 0)
       trace.resumed = static_cast<Offset>(Advance(trace.replied, columns[kResumed].Get()));
   }

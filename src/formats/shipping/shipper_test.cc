@@ -71,7 +71,6 @@ void Follow(Batch& batch) {
                             .reply = calls.replies[i].name,
                             .answer = answer.name,
                             .called = calls.requests[i].at,
-                            .idle_since = calls.requests[i].at,
                             .replied = calls.replies[i].at,
                             .resumed = calls.replies[i].at,
                             .answered = answer.at,

@@ -269,7 +269,7 @@ void Recorder::AddTraces(const FollowedSpan& followed, const ClockReading& clock
     const Micros replied = clocks.RecordTime(base * kNanosPerMicro) - origin;
     const auto until = followed.until.find(row.owner);
     if (until == followed.until.end() || replied < 0 || replied >= until->second) continue;
-    for (Offset* time : {&row.called, &row.idle_since, &row.replied, &row.resumed, &row.answered}) {
+    for (Offset* time : {&row.called, &row.replied, &row.resumed, &row.answered}) {
       if (*time != CallTrace::kNever) *time = std::clamp<Micros>(replied + *time, -kFarthest, kFarthest);
     }
     open.traces.push_back(row);

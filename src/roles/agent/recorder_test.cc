@@ -79,7 +79,7 @@ class RecorderTest : public testing::Test {
 TEST_F(RecorderTest, RowsAreKeptOnlyWithinTheWindowsOfTheirOwners) {
   Sealed(kSpan - 1);
   const auto row = [](Micros at, uint32_t owner) {
-    return TimedTrace{kStart + at, {.owner = owner, .called = -300, .idle_since = -200, .resumed = 50}};
+    return TimedTrace{kStart + at, {.owner = owner, .called = -300, .resumed = 50}};
   };
   recorder_.AddTraces(
       {.until = {{kWorker, kSecond}},
@@ -89,8 +89,7 @@ TEST_F(RecorderTest, RowsAreKeptOnlyWithinTheWindowsOfTheirOwners) {
   EXPECT_EQ(batch.owners, std::vector{kWeb});
   EXPECT_EQ(batch.followed, (std::vector<FollowedRecord>{{1, kSecond}}));
   EXPECT_EQ(batch.traces,
-            (std::vector<CallTrace>{
-                {.owner = 1, .called = 700, .idle_since = 800, .replied = 1000, .resumed = 1050}}));
+            (std::vector<CallTrace>{{.owner = 1, .called = 700, .replied = 1000, .resumed = 1050}}));
 }
 
 TEST_F(RecorderTest, AConnectionIsRefusedUnlessItsHandshakeEnds) {

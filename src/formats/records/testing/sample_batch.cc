@@ -15,7 +15,7 @@ auto Fields(const Message& message) {
 auto Fields(const Trial& trial) { return std::tuple(trial.at, trial.name, Fields(trial.coin)); }
 auto Fields(const CensusRecord& entry) { return entry; }
 auto Fields(const CallTrace& trace) {
-  return std::tuple(trace.owner, trace.unix_server, trace.reply, trace.answer, trace.called, trace.idle_since,
+  return std::tuple(trace.owner, trace.unix_server, trace.reply, trace.answer, trace.called, trace.patience,
                     trace.replied, trace.resumed, trace.answered, trace.call, trace.request, trace.witness,
                     trace.closed);
 }

@@ -339,10 +339,9 @@ void Linker::List(const Socket& socket, const ThreadEvent& read, const CallTrace
   if (pieces_.size() == kMostRows) return;
   const Nanos called = socket.replied.sent;
   const Nanos replied = std::max(socket.input->arrived, called);
-  Piece piece{socket.input, row, called, called, replied, woke ? replied : read.time, read.time};
+  Piece piece{socket.input, row, called, replied, woke ? replied : read.time, read.time};
   for (const Nanos sent : socket.input->request->sends) {
     if (sent > replied) piece.resumed = std::min(piece.resumed, sent);
-    if (sent <= replied) piece.idle_since = std::max(piece.idle_since, sent);
   }
   pieces_.push_back(std::move(piece));
 }
@@ -388,7 +387,6 @@ std::vector<TimedTrace> Linker::Take(Micros until) {
     const Request& request = *piece.reply->request;
     CallTrace& row = traces.emplace_back(TimedTrace{base, piece.row}).row;
     row.called = offset(piece.called);
-    row.idle_since = offset(piece.idle_since);
     row.resumed = offset(piece.resumed);
     row.answered = offset(request.answered);
     row.answer = request.answer;

@@ -93,7 +93,7 @@ class Linker {
   struct Piece {
     std::shared_ptr<Input> reply;
     CallTrace row;  // without its times, and all that depends on the answer
-    Nanos called, idle_since, replied, resumed, read;
+    Nanos called, replied, resumed, read;
   };
 
   void Restart(Process& process);

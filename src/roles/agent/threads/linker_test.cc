@@ -105,7 +105,6 @@ TEST_F(LinkerTest, AHandlerThatBlocksIsReleasedByEachOfItsCalls) {
                                       .reply = kB,
                                       .answer = kClient,
                                       .called = -3020,
-                                      .idle_since = -3020,
                                       .resumed = 0,
                                       .answered = 20020,
                                       .witness = kReleased,
@@ -618,8 +617,7 @@ TEST_F(LinkerTest, RowsAreInOrderWhateverTheEvents) {
   const std::vector<TimedTrace> traces = linker_.Take(INT64_MAX);
   EXPECT_GT(traces.size(), 100);
   for (const auto& [base, row] : traces) {
-    ASSERT_LE(row.called, row.idle_since);
-    ASSERT_LE(row.idle_since, 0);
+    ASSERT_LE(row.called, 0);
     ASSERT_GE(row.resumed, 0);
     ASSERT_TRUE(row.witness < kLinked ||
                 (row.closed && row.answered >= 0 && row.answered != CallTrace::kNever));
