@@ -49,6 +49,20 @@ std::vector<Paired> Pairing::Add(const Channel& channel, SpanId span) {
   return std::exchange(paired_, {});
 }
 
+void Pairing::AddSilence(SpanId span) {
+  if (span != goes_on_in_) return;
+  ++goes_on_in_;
+  clock_ += kWholeSpan;
+}
+
+void Pairing::ReviewWaits(absl::FunctionRef<bool(const OpenWait&)> goes_on) {
+  if (goes_on_in_ < 0) return;
+  for (auto& [key, one] : connections_) {
+    if (one.open && one.timed && one.stretch == stretch_ && !one.reviewed_out)
+      one.reviewed_out = !goes_on({static_cast<uint16_t>(key), one.requests, clock_ - one.asked});
+  }
+}
+
 Pairing::Connection& Pairing::Find(const Channel& channel, const Message& message) {
   const auto [entry, added] =
       connections_.try_emplace(uint64_t{channel.peers[message.peer].host} << 16 | message.connection);
@@ -86,7 +100,11 @@ void Pairing::Ask(Connection& connection, const Message& request) {
     if (connection.after_silence)
       connection.by_pauses = std::min(connection.by_pauses + kNatsOfSilentPause, kMostNats);
     connection.timed = request.turn != TurnKind::kGoodbye;
+    connection.requests = 0;
+    connection.reviewed_out = false;
   }
+  if (request.turn == TurnKind::kRequest || request.turn == TurnKind::kOpening)
+    connection.requests += connection.requests < UINT16_MAX ? 1 : 0;
   ++connection.unanswered;
 }
 
@@ -121,7 +139,7 @@ Paired Pairing::Reply(Connection& connection, const Message& reply) {
                      connection.pause > std::max(kPausesOfPacedClient * usual, kAtOnceUs);
   if (shown || paced) connection.slowest = std::max(connection.slowest * kMemoryOfSlowest, latency);
   if (connection.by_pauses > 0) connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
-  Paired paired{.answer = shown};
+  Paired paired{.answer = shown, .waited = latency};
   // A push among answers can pass for one of them only if it takes about as long.
   if (alone && (shown || paced || (waits && latency <= 2 * connection.slowest))) paired.latency = latency;
   return paired;

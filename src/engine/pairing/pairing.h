@@ -11,6 +11,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <vector>
 
@@ -24,6 +25,16 @@ struct Paired {
   // From its request, in microseconds. It is 0 unless that is like the latencies of its connection's answers.
   // It is also 0 where requests overlap, where the server goes on later, and for a handshake.
   float latency = 0;
+  // From the client's first message that the server had not yet followed, or 0. It need not be that one's
+  // answer.
+  float waited = 0;
+};
+
+// A connection whose client has spoken last, with no gap in the records since.
+struct OpenWait {
+  uint16_t port = 0;
+  uint16_t requests = 0;  // the client's messages since the server's last, but for extra turns
+  Micros age = 0;
 };
 
 // A connection's start and end show no answer: either side may close it for reasons of its own.
@@ -34,6 +45,10 @@ class Pairing {
  public:
   // Give it the spans in order, with or without gaps. The result has one entry for each of the replies.
   std::vector<Paired> Add(const Channel& channel, SpanId span);
+  // The same for a span without messages.
+  void AddSilence(SpanId span);
+  // As of the end of the last span. A wait for which `goes_on` returns false is not given again.
+  void ReviewWaits(absl::FunctionRef<bool(const OpenWait&)> goes_on);
 
  private:
   static constexpr uint32_t kNoPlace = UINT32_MAX;
@@ -50,6 +65,8 @@ class Pairing {
     uint32_t unanswered = 0;    // the client's messages less the server's, since the last long pause
     uint32_t stretch = 0;       // as of its last message
     uint32_t place = kNoPlace;  // of the last exchange's reply, if it is in this span
+    uint16_t requests = 0;      // as in OpenWait
+    bool reviewed_out = false;  // since `asked`
     bool open = false;          // the client spoke last
     bool opening = false;       // and first, in the last exchange or the open one
     bool seen_opening = false;

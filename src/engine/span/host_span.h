@@ -71,6 +71,15 @@ struct OtherTraffic {
   Margins margins;  // of `count`, where that is of requests
 };
 
+// One owner's writes to a Unix socket, with all of its server's.
+struct UnixWrites {
+  std::string path;
+  uint32_t client = 0;  // a place in HostSpan::owners, like the next
+  uint32_t server = 0;  // unknown if it wrote nothing
+  uint32_t requests = 0;
+  uint32_t replies = 0;
+};
+
 // A socket of the host's, such as one on a floating address, that the catalog lacks. A service answered other
 // machines there.
 struct UnlistedListener {
@@ -171,6 +180,7 @@ struct HostSpan {
   std::vector<Swap> swaps;        // the same holds for leaving out all of one holder's
   std::vector<CallTrace> traces;  // of the processes that the agent followed in this span
   std::vector<OtherTraffic> other;
+  std::vector<UnixWrites> unix_writes;
   std::map<ServiceId, uint32_t> refusals;  // the host's connections to each service that failed to open
   // Those whose owners are known, by service and place in `owners`.
   std::map<std::pair<ServiceId, uint32_t>, uint32_t> owned_refusals;
