@@ -3,7 +3,7 @@
 ## Problem
 
 On scenes written against it, 28 of 36 intervals held the true gain. On real processes `tls` read 0 to 0.68 for a gain of 1. An edge whose calls had ended was never removed, and nor was a CronJob's.
-[The manual](../docs/internals/gains.md) describes what replaced that. Every figure here is one run. M is `generate --services 400 --hosts 150 --rate 30000 --seed 8101`, and P is `pooled_mesh.py --seed 3`. Both ran for an hour, and all choices were made on them.
+[The manual](../docs/internals/dependencies.md#gains) describes what replaced that. Every figure here is one run. M is `generate --services 400 --hosts 150 --rate 30000 --seed 8101`, and P is `pooled_mesh.py --seed 3`. Both ran for an hour, and all choices were made on them.
 
 The wrong assumption was that the requests which A waits for are held as often as D's others, and timed as often as A's others. A connection rests for a second after a hold, so of six queries in a row only one is held.
 The new bounds need less. The lower one counts only added time, and the upper one is a count of calls wherever that is lower, as it is for three edges in four.

@@ -18,4 +18,4 @@ It ran again with the seed of the run that had stalled an agent, and that stall 
 The last came 8 s before `bytes_damaged_on_a_collector_and_a_controller` killed that collector and overwrote bytes in its files. They were then still waiting out a delay of 10 s, with one copy.
 So the log of waiting records was probably hit, though we didn't look at the file. The collector warned of its damaged segments and templates, and we saw no such warning for this log.
 
-The judge excuses a wiped disk but not a damaged one, and we left it so. The mend belongs in the product: its reader should tell damage from a torn end, go on past it, and count what it skips. [The promises](../docs/promises.md#the-outside-check) have the run's other figures.
+The judge excuses a wiped disk but not a damaged one, and we left it so. The mend belongs in the product: its reader should tell damage from a torn end, go on past it, and count what it skips. [The promises](../docs/internals/development.md#checking-the-promises) have the run's other figures.

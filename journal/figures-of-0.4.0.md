@@ -21,7 +21,7 @@ ripplemesh simulate mesh.json --seconds 3600 --seed 72 --skewed-slots --out run
 
 Of the indirect dependencies alone, the hour proved 34% of those with a gain of at least 0.5, and 24% of those with at least 0.1.
 Services that share a process get no `calls` edges, since only the kernel names a caller. Their calls are listed as seen.
-The manual says [which calls](../docs/method.md) and [which dependencies](../docs/internals/held-replies.md) can't be proved.
+The manual says [which calls](../docs/method.md) and [which dependencies](../docs/internals/dependencies.md) can't be proved.
 
 The median error of a gain was 10%. All 653 intervals held the true gain, but they are wide: the median one is 21 times the gain.
 

@@ -1,7 +1,7 @@
 # Gains without pulses
 
 Pulses held all of a service's requests for a slot of 20 ms, on one coin. They once proved `depends` edges. Since held replies took that over, they only measured gains.
-**Their last commit is dff66f65**, and 9f50460b deleted them. [The manual](../docs/internals/gains.md) describes what replaced them.
+**Their last commit is dff66f65**, and 9f50460b deleted them. [The manual](../docs/internals/dependencies.md#gains) describes what replaced them.
 
 ## The problem
 

@@ -72,7 +72,7 @@ The code was mended against these scenes, and each new batch found something, so
 
 ## Where it stands
 
-[The manual](../docs/internals/held-replies.md) has the figures on fresh seeds, which are of eeaea817 unless it says otherwise. The others are of a9682a11.
+[The manual](../docs/internals/dependencies.md) has the figures on fresh seeds, which are of eeaea817 unless it says otherwise. The others are of a9682a11.
 
 | aim | measured | met |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Of the 39 calls in the [real stack](../docs/internals/real-stack.md), 7 go over connections that stay open and 11 are DNS lookups.
+Of the 39 calls in the [real stack](../docs/internals/mesh.md#real-software), 7 go over connections that stay open and 11 are DNS lookups.
 They start no TCP connection, so the map can only list their traffic. The obvious guess was that mapping them needs a new
 injector, one that holds data packets and datagrams. For most of them it doesn't: their callers are marked already. What is
 missing is a record of each request.

@@ -44,7 +44,7 @@ No rate, counter or diff was wrong in the first run. But after a failover `healt
 
 ## The whole check
 
-One run on a38ef502 **failed**, with 13 breaches that were all in `health`. [The manual](../docs/promises.md#the-outside-check) has its figures.
+One run on a38ef502 **failed**, with 13 breaches that were all in `health`. [The manual](../docs/internals/development.md#checking-the-promises) has its figures.
 The six that I read were rates that were too low, for adopted services on a joined host, soon after collectors or agents had restarted. I did not trace them.
 The same run estimated three gains of 0.5 at 1.35 to 1.67. The second upgrade run had 0.47 to 0.51 for them, so I suspected f774e483, which came between the two. But the third upgrade run has that commit, and had 0.44 to 0.54. The cause is unknown.
 

@@ -43,7 +43,7 @@ All had four cores of a shared virtual machine (AMD EPYC, Linux 7.3).
 | 5f29a43c | `--scale 0.25 --seed 1` | Stopped after 14 faults, since a second cluster shared its cores. Another program used up the machine's memory during the first fault, and three calls failed then. One recovery took over a minute |
 | d535e154 | `--scale 0.25 --seed 2` | Stopped after 22 faults. Delays, maps, settings and acknowledged records were judged, with no breach: 5,932 holds, 211 pulses of five or more, and 15 `depends` edges |
 | 0ec979cb | `--scale 0.2 --seed 3`, nine other faults | No breach, by all judgments but the one for pulses on a lower budget, which was added after it |
-| f53eaa84 | `--scale 0.25 --seed 4` | **No breach in all 47 faults,** and recovery within 10.2 s. It was stopped after `verify`, and its saved history was then judged. [The manual](../docs/promises.md#the-outside-check) has its figures |
+| f53eaa84 | `--scale 0.25 --seed 4` | **No breach in all 47 faults,** and recovery within 10.2 s. It was stopped after `verify`, and its saved history was then judged. [The manual](../docs/internals/development.md#checking-the-promises) has its figures |
 
 ## What it found
 

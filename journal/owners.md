@@ -2,7 +2,7 @@
 
 The engine needs each call's owner, and a wrong one is a false edge. The agent has `CAP_BPF`, `CAP_NET_ADMIN` and `CAP_PERFMON`, and its
 unit hides other processes in `/proc`. In the lab, 200 agents share one kernel and one tree of processes, so none may hook the whole machine.
-[The operator's page](../docs/owners.md) has the resulting rules.
+[The operator's page](../docs/catalog.md#who-made-a-call) has the resulting rules.
 
 ## Which process sent the packet
 

@@ -119,7 +119,7 @@ So the edge's exact meaning is: *small delays at D delay A's answers, and not by
 
 ## The gain
 
-[The manual](../docs/internals/gains.md) lists the bounds, and [bounding-the-gain.md](bounding-the-gain.md) has the measurements. Without queues, a latency is made of sums and maxima of times. So no hold shortens it, a hold adds at most its own length,
+[The manual](../docs/internals/dependencies.md#gains) lists the bounds, and [bounding-the-gain.md](bounding-the-gain.md) has the measurements. Without queues, a latency is made of sums and maxima of times. So no hold shortens it, a hold adds at most its own length,
 and the effects on steps that follow each other add. Nothing more is taken for granted about how holds combine at A.
 
 - **Below.** Holding all requests adds at least as much to a step as any one slot's holds do, and so at least any average over slots. A remainder's shares in its slots are such an average.

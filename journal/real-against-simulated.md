@@ -3,7 +3,7 @@
 The simulator is where recall is tuned, so it has to agree with real processes. On `meshes/traps.json` it did: 81 due
 edges real and 82 simulated. On `meshes/agreement.json`, a small Kestrel-shaped mesh, it did not. The real runs of it here
 were on a 32-core virtual machine at a load average of 30 to 60, for 900 s, and had no false claim. They are of earlier engines;
-[the simulator's page](../docs/internals/simulator.md) has the latest comparison.
+[the simulator's page](../docs/internals/mesh.md#running-a-mesh) has the latest comparison.
 
 | due `calls` edges, commit 216dc6c | 60 s | 180 s | 300 s | 600 s | 900 s |
 | --- | --- | --- | --- | --- | --- |

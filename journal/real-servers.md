@@ -3,7 +3,7 @@
 ## The problem
 
 The engine grew up on stand-in services that answer, close and call within a fraction of a millisecond. We ran it on the
-[real stack](../docs/internals/real-stack.md) with applications written in the usual way. In 15 minutes it found 15 of 21 calls, and
+[real stack](../docs/internals/mesh.md#real-software) with applications written in the usual way. In 15 minutes it found 15 of 21 calls, and
 published one false edge. To find the causes we saved the collectors' records and replayed them through the analyzer and mapper.
 
 Every run in the next section shared 32 cores with other work, at load averages of 60 to 400. That widened all lags, and stalled the machine several times, for up to 40 s.

@@ -3,7 +3,7 @@
 These figures stood in the manual until 0.4.0, and were not measured again.
 
 Each figure is one run, and runs differ by 1 to 2 points. "Due / all" is the share of [due](../docs/glossary.md) calls, and of all calls, that are in the map.
-[Real software](../docs/internals/real-stack.md), [performance](../docs/scale.md) and the [fault checks](../docs/promises.md) have their own pages. [The journal](measuring-0.3.1.md) says which build each run used.
+[Real software](../docs/internals/mesh.md#real-software), [performance](../docs/scale.md) and the [fault checks](../docs/promises.md) have their own pages. [The journal](measuring-0.3.1.md) says which build each run used.
 
 ## Simulated networks
 
@@ -31,11 +31,11 @@ Each run is a simulated hour of 0.3.1, and no claim was false in any version of 
 
 With the default sensor and 95% confidence, that puts the false rate of `calls` at about 0.4 in 10,000 at most, and that of `waits` under 1.4 in 10,000, on these simulated networks.
 The count of `waits` is too small to show 1 in 10,000.
-[Known issues](../README.md#known-issues) and [the limits of owners](../docs/owners.md#limits) list the set-ups that can still get a wrong answer.
+[Known issues](../README.md#known-issues) and [the limits of owners](../docs/assumptions.md#who-is-who) list the set-ups that can still get a wrong answer.
 
 ## Real machines
 
-Both are runs of 0.3.0 with [`ripplemesh machines`](../docs/internals/real-machines.md) for 900 s, in three sites that were 4, 9 and 12 ms apart. The machines were virtual, and joined by tunnels that use their own cores and whose speed varies.
+Both are runs of 0.3.0 with [`ripplemesh machines`](../docs/internals/mesh.md#on-many-machines) for 900 s, in three sites that were 4, 9 and 12 ms apart. The machines were virtual, and joined by tunnels that use their own cores and whose speed varies.
 In each run servers lost power, and one site was cut off for 45 s. The machines carry little traffic, so only a third of the calls are due.
 
 | | 30 machines | 1,000 machines |

@@ -14,7 +14,7 @@ that already had most of Debian's development packages.
   qemu 7.2 crashed the 6.12 kernel twice in its slab allocator, just after a `cmpxchg16b`, until that instruction was turned off (`-cpu Nehalem,-cx16`).
 
 Emulated timers run too late for holds, so the agent there loaded its programs, recorded, and rightly refused to mark. Marking with only the
-agent's user and three capabilities is what the [real stack](../docs/internals/real-stack.md) runs.
+agent's user and three capabilities is what the [real stack](../docs/internals/mesh.md#real-software) runs.
 
 The tests ran there on two cores, in 13 minutes: 67 of 69 passed. The cores were shared with other real-time work, and in `run_system` and `stack_system` the
 controllers could not answer for many seconds; in the second, etcd missed its deadline. We did not establish why. Both passed on two reserved cores, and 24 more starts of the first one's

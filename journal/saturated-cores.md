@@ -2,7 +2,7 @@
 
 ## The problem
 
-The [real stack](../docs/internals/real-stack.md) gave 20 of 21 calls on idle cores and 10 with four busy loops on its four cores, twice. The goal is 19.
+The [real stack](../docs/internals/mesh.md#real-software) gave 20 of 21 calls on idle cores and 10 with four busy loops on its four cores, twice. The goal is 19.
 We saved the collectors' records of those runs, and replayed them through the engine.
 
 A process that waits for a core keeps its shortest lag and grows a tail of 10 to 20 ms. The engine fitted a sharp law to the tallest 3 ms of it.

@@ -1,6 +1,6 @@
 # Scheduling pulses
 
-[The manual](../docs/internals/schedule.md) describes the result. Every figure here is one run.
+[The manual](../docs/internals/architecture.md) describes the result. Every figure here is one run.
 
 ## Problem
 

@@ -2,7 +2,7 @@
 
 **The problem.** Detectors summed latencies from shipped messages, and a channel ships about 2,000 requests in a span. So a busy instance was timed in few slots, and one with 5,000 requests a second got no `depends` edge from pulses.
 Summing also cost the detectors about 1.6 µs a request, all sums passed through the leader, and every shard read every instance's log. The benchmarks showed none of this, as they didn't pulse.
-[The manual](../docs/internals/recording.md) describes the result. Unless it says otherwise, each figure here is one run on five cores of a machine whose load average was 90 to 240. CPU seconds are good to about a tenth there, and waits are worth little.
+[The manual](../docs/internals/architecture.md) describes the result. Unless it says otherwise, each figure here is one run on five cores of a machine whose load average was 90 to 240. CPU seconds are good to about a tenth there, and waits are worth little.
 
 ## How an agent names a callee
 

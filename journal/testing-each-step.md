@@ -28,7 +28,7 @@ A dump of each missed pair's tally showed the rest: the guards made true marks l
 ## The design
 
 The origin's coin now tests only the first step. The relayed shams say which replies further up came from the origin, and real holds on just those replies test each later step.
-[The manual](../docs/internals/held-replies.md#chains) has the rules. If the first step doesn't wait, the coin can't change which trials reach the top, so the bet stays valid. If a later one doesn't, its own holds show that.
+[The manual](../docs/internals/dependencies.md#chains) has the rules. If the first step doesn't wait, the coin can't change which trials reach the top, so the bet stays valid. If a later one doesn't, its own holds show that.
 
 | step | all pairs | indirect |
 | --- | --- | --- |

@@ -75,7 +75,7 @@ But `blast-radius` of the store then says "no delay passed" of all three service
 The manual gives no formula for those bounds, so they aren't computed exactly. I had read the code of the marks' rule before I wrote its check.
 My first check of intervals ignored the noise in the exposure, and wrongly refused 2 of 381 simulated gains. The run below was judged with that first one.
 
-One run on 53ebf09a **failed**. [The manual](../docs/promises.md#the-outside-check) has its figures. The machine's load was about 200 on 32 cores.
+One run on 53ebf09a **failed**. [The manual](../docs/internals/development.md#checking-the-promises) has its figures. The machine's load was about 200 on 32 cores.
 
 - **An agent stalled.** After `collector_frozen_and_another_killed`, one agent had no fresh plan for 61 s, until the next fault restarted it. One connection from that minute has no record.
   The three agents whose host has one process with 45 listed ports each used 40 to 50% of a core. A profile of this one had 84% in `Tenants::NamesakeOf` and `Covers`, which fa985bfe brought in.

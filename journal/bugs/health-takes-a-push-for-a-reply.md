@@ -12,7 +12,7 @@ State: fixed
 
 **What is left.** If pushes come every 20 ms and each is acknowledged after just 5 ms, the client's records are those of a client that rests for 5 ms after each reply of 15 ms. No rule on them can be right for both. Random pushes that seldom come before the acknowledgement look like random latencies too.
 
-**What failed.** The [pairing](../../docs/internals/pairing.md) that claims use would refuse those. But a caller's records have no holds, so it would also refuse every client with a steady pace, and every request after a handshake. A cure needs the server's verdict to reach the caller's host.
+**What failed.** The [pairing](../../docs/internals/dependencies.md#answers) that claims use would refuse those. But a caller's records have no holds, so it would also refuse every client with a steady pace, and every request after a handshake. A cure needs the server's verdict to reach the caller's host.
 
 **Cost.** A client that calls in a tight loop on one connection has no latency. Nor has one whose server answers on each tick of a timer.
 

@@ -1,4 +1,4 @@
-"""A short notation for mesh files. docs/internals/mesh-format.md explains the fields."""
+"""A short notation for mesh files. docs/internals/mesh.md explains the fields."""
 
 import json
 from typing import Any

@@ -10,9 +10,9 @@ from history import Json, breach, events, figures
 from joining import NEW_CALL
 from truth import RENAMED, Calls, is_steady, pair_of
 
-END_ERRS = 1 / 40  # docs/internals/gains.md: each end of an interval, however often it is read
+END_ERRS = 1 / 40  # each end of a gain's interval, however often it is read
 FALSE_ALARMS = 0.01  # the share of runs in which sound intervals may fail, for each end
-RATE_ERROR, RATE_LAG, BEAT = 0.1, 120, 15  # docs/seen-calls.md; the last two are seconds
+RATE_ERROR, RATE_LAG, BEAT = 0.1, 120, 15  # docs/questions.md; the last two are seconds
 SHARE_ERROR = 0.15  # docs/questions.md
 RATE, RADIUS = "M6 a rate is right or unknown", "M7 a blast radius is right"
 

@@ -1,4 +1,4 @@
-// What the agent assumes where packets can't tell. docs/owners.md and docs/seen-calls.md state each.
+// What the agent assumes where packets can't tell. docs/assumptions.md has those that operators meet.
 #include "tests/owners/fixture.h"
 
 namespace ripplemap {

@@ -1,4 +1,4 @@
-# docs/kubernetes.md explains these.
+# docs/kubernetes.md says how to install, upgrade and uninstall.
 image:
   repository: ripplemap
   tag: ""  # the chart's appVersion by default
@@ -16,11 +16,11 @@ logLevel: info
 
 # Each server is a pod with a collector and a detector. The first ones also run a controller and etcd.
 servers:
-  count: 3
+  count: 3  # an upgrade may lower either number by one, while the other servers are healthy
   controllers: 3
   # With no class, each new server keeps its data in this folder of its node.
   storageClass: ""
-  acceptDeletingClass: false  # whether that class's reclaimPolicy may be Delete
+  acceptDeletingClass: false  # whether that class's reclaimPolicy may be Delete; each install or upgrade sets the volumes to Retain
   storageSize: 100Gi
   nodeFolder: /var/lib/ripplemap-servers
   nodeFolderMiB: 102400  # there, a server refuses new records while its old ones take this much
