@@ -26,6 +26,7 @@ void AddBlastRadiusCommand(CLI::App& app) {
   command->add_option("--by", options->by, "Add the services up by this label, such as team")
       ->type_name("KEY");
   options->AddOptions(*command);
+  AddReverseDnsOption(*command, options->reverse_dns);
   command->callback([options] {
     api::Query query = {LimitOf(options->limit()), {"by", options->by}};
     for (const std::string& name : options->names) query.emplace("name", name);
@@ -46,6 +47,7 @@ void AddDependenciesCommand(CLI::App& app) {
       app.add_subcommand("dependencies", "Show what a service depends on, and where its time goes");
   command->add_option("service", options->service, "The service")->required();
   options->AddOptions(*command);
+  AddReverseDnsOption(*command, options->reverse_dns);
   command->callback([options] {
     options->Show(options->Ask<pb::Dependencies>("dependencies",
                                                  {{"name", options->service}, LimitOf(options->limit())}));
@@ -57,6 +59,7 @@ void AddOutsideCommand(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("outside", "Show the servers outside the catalog, and who calls them");
   options->AddOptions(*command);
+  AddReverseDnsOption(*command, options->reverse_dns);
   command->callback([options] {
     const auto answer = options->Ask<pb::OutsideServers>("outside", {LimitOf(options->limit())});
     options->Show(answer, report::Describe(answer));

@@ -22,13 +22,12 @@ struct ListOptions : QuestionOptions {
                     fmt::format("The most rows (default: {} in a table, and else all)", kRowsOnAScreen))
         ->check(CLI::Range(1, INT32_MAX).description(""))
         ->excludes("--all");
-    AddReverseDnsOption(command, reverse_dns);
   }
 
   size_t limit() const { return rows > 0 ? rows : brief() ? kRowsOnAScreen : query::kNoLimit; }
 
   void Show(const auto& answer, report::Report report) const {
-    if (brief()) report.unknowns = report::Briefly(answer.unknowns());
+    if (brief()) report = Briefly(std::move(report), report::Briefly(answer.unknowns()));
     if constexpr (requires { report::AddWholeLists(answer, report); }) {
       if (all && format == "table") report::AddWholeLists(answer, report);
     }

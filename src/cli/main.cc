@@ -3,6 +3,7 @@
 
 namespace ripplemap {
 void AddBlastRadiusCommand(CLI::App& app);
+void AddCriticalCommand(CLI::App& app);
 void AddDependenciesCommand(CLI::App& app);
 void AddOutsideCommand(CLI::App& app);
 void AddWhyCommand(CLI::App& app);
@@ -34,6 +35,7 @@ int main(int argc, char** argv) {
   ripplemap::AddInitCommand(app);
   ripplemap::AddUpCommand(app);
   ripplemap::AddJoinCommands(app);
+  ripplemap::AddCriticalCommand(app);
   ripplemap::AddBlastRadiusCommand(app);
   ripplemap::AddDependenciesCommand(app);
   ripplemap::AddOutsideCommand(app);

@@ -41,6 +41,7 @@ def time_commands(source: str, versions: list[str], fill: Fill) -> None:
 
     for command in [
         "status",
+        "critical",
         "blast-radius {service}",
         "blast-radius {service} --format=json",
         "blast-radius {popular}",
@@ -83,6 +84,8 @@ def time_queries(connection: http.client.HTTPConnection, token: str, newest: int
         report(f"the first query of version {version}", 1, lambda: ask(f"coverage?limit=0&version={version}"))
     for query in [
         "search?q={misspelt}",
+        "critical?limit=10",
+        "critical?list=services&sort=name&limit=1000",
         "service?name={service}",
         "service?name={popular}",
         "blast-radius?name={service}",
@@ -115,6 +118,7 @@ def time_views(url: str, token: str, fill: Fill) -> None:
         page.open(f"token={token}")
         for view in [
             "/",
+            "/critical",
             "/service?name={service}",
             "/service?name={popular}",
             "/blast-radius?name={site}",

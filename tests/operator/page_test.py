@@ -122,7 +122,7 @@ class ChainsTest(SavedMapCase):
 
     def test_several_names_can_be_slowed_at_once(self) -> None:
         self.page.open("/blast-radius")
-        self.page.find("textarea").send_keys("auth\nledger")
+        self.page.find("input[name=name]").send_keys("auth ledger")
         self.page.find("input[name=slow]").send_keys("50 ms", Keys.ENTER)
         self.page.wait_for("Entry points hit: web (up to 60 ms slower, inferred).")
         self.assertIn("extrapolation", self.page.text())
@@ -179,7 +179,7 @@ class SavedMapTest(SavedMapCase):
         run = self.page.driver.execute_script
         run("navigator.clipboard.writeText = async (text) => { window.copied = text; }")
         self.page.find("nav span button").click()
-        self.page.wait(lambda: run("return window.copied"))
+        self.page.wait(lambda: self.page.find("nav span button").text == "Link copied")
         self.page.open(run("localStorage.clear(); return window.copied").partition("#")[2])
         self.assertIn("orders calls ledger.", self.page.text())
         self.assertNotIn(self.token, self.page.driver.current_url)
@@ -224,7 +224,8 @@ class SavedMapTest(SavedMapCase):
 
     def test_each_view_answers_and_says_what_is_unknown(self) -> None:
         for fragment, expected in {
-            "/?by=label:team&group=pay": "ledger, orders",
+            "/?by=label:team&group=pay": "1 proved call among them",
+            "/critical": "6 services",
             "/": "reports",
             "/blast-radius?name=west": "50%",
             "/changes": "a test showed its absence",
@@ -256,7 +257,7 @@ class SavedMapTest(SavedMapCase):
         click("Draw it")
         self.page.wait_for("1 channel in doubt")
         click("View")
-        self.page.wait_for("no rules are written while")
+        self.page.wait_for("all at once with “Allow the doubts”")
         click("Deny")
         self.page.wait(lambda: "channel in doubt" not in self.page.text())
         self.assertIn("deny+address+203.0.113.5", self.page.driver.current_url)
@@ -323,7 +324,7 @@ class SavedMapTest(SavedMapCase):
 
     def test_a_question_takes_slashes_survives_a_correction_and_can_be_asked_again(self) -> None:
         self.page.open("/blast-radius")
-        self.page.find("textarea").send_keys("192.0.2.0/24\nlegder")
+        self.page.find("input[name=name]").send_keys("192.0.2.0/24, legder")
         self.page.find("input[name=slow]").send_keys("50", Keys.ENTER)
         self.page.wait_for("with its unit")
         self.page.find("input[name=slow]").send_keys(Keys.END, "ms", Keys.ENTER)

@@ -5,7 +5,7 @@ Run by itself, it asks other programs about the same maps, and prints the funnel
 
 import argparse
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -18,11 +18,12 @@ from sandbox import run
 from software import Shop
 
 ESTATES: dict[str, type[Estate]] = {"shop": Shop, "bank": Bank}
+TOP = 10
 KINDS = ["calls", "waits", "reaches", "precedes", "depends"]
 BASES = ["measured", "inferred", "possible", "no delay passed", "suspects"]
 
 
-def part(pairs: set[Pair], whole: set[Pair]) -> dict[str, int]:
+def part(pairs: set[Any], whole: set[Any]) -> dict[str, int]:
     return {"count": len(pairs & whole), "of": len(whole)}
 
 
@@ -54,6 +55,7 @@ class Funnel:
             "rows_that_suffered": {basis: part(suffering, rows[basis]) for basis in [*BASES, *rows]},
             "wrong_rows": listed((sure - suffering) | (rows["no delay passed"] & suffering)),
             "without_a_row": listed(suffering.difference(*rows.values())),
+            "critical": self._top_ten(),
             "false": self._ever_false(),
             "depends_by_minute": [len(self._claims(file)["depends"] & suffering) for file in self._maps()],
             "holds": self._holds(),
@@ -95,6 +97,17 @@ class Funnel:
                 )
             rows["suspects"] |= {(suspect, service) for suspect in answer["suspects"]}
         return rows
+
+    def _top_ten(self) -> dict[str, Any]:
+        """A service is among the freeze's ten if fewer than ten others made more services suffer."""
+        hit = Counter(frozen for _, frozen in self._suffering)
+        worst = {name for name in hit if sum(count > hit[name] for count in hit.values()) < TOP}
+        rows = self._ask("critical", "services", f"--limit={TOP}")["services"]
+        return {
+            **part(worst, {row["name"] for row in rows}),
+            "ranked": {row["name"]: row["hit_count"] for row in rows},
+            "frozen": {name: hit[name] for name in sorted(worst, key=lambda name: (-hit[name], name))},
+        }
 
     def _holds(self) -> dict[str, Any]:
         totals: dict[str, int] = defaultdict(int)
@@ -158,6 +171,10 @@ def print_funnel(report: dict[str, Any]) -> None:
     print("Suffered, of the blast radii's rows")
     for name, amount in report["rows_that_suffered"].items():
         line(name, share(amount))
+    print("The ten whose loss hits the most services")
+    line("in both", share(report["critical"]))
+    line("by `critical`", in_words(report["critical"]["ranked"]))
+    line("by the freezes, with ties", in_words(report["critical"]["frozen"]))
     print("False claims, in any minute")
     for kind, pairs in report["false"].items():
         line(kind, ", ".join([str(len(pairs)), *pairs]))

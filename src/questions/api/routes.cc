@@ -11,13 +11,16 @@
 #include "questions/query/blast_radius.h"
 #include "questions/query/browse.h"
 #include "questions/query/coverage.h"
+#include "questions/query/critical.h"
 #include "questions/query/dependencies.h"
 #include "questions/query/diff.h"
 #include "questions/query/export.h"
 #include "questions/query/moment.h"
+#include "questions/query/overview.h"
 #include "questions/query/why.h"
 #include "questions/report/answers.h"
 #include "questions/report/impact.h"
+#include "questions/report/ranking.h"
 
 namespace ripplemap::api {
 namespace {
@@ -47,6 +50,10 @@ Parameter Required(std::string name, std::string description, Parameter::Type ty
   return {std::move(name), std::move(description), type, true};
 }
 
+std::optional<std::string> TextIfAny(const Arguments& in, const std::string& name) {
+  return in.Has(name) ? std::optional(in.Text(name)) : std::nullopt;
+}
+
 Reply Json(const google::protobuf::Message& message) { return {ToJson(message)}; }
 
 void CutUnknowns(const Arguments& in, auto& answer) {
@@ -73,6 +80,17 @@ Reply BlastRadius(const query::ReverseLookup& lookup, const Arguments& in, const
   return JsonOrCsv(in, std::move(answer));
 }
 
+Reply Critical(const Arguments& in, const Graph& graph) {
+  return JsonOrCsv(in, query::RankByLoss(graph, {.list = in.Text("list"),
+                                                 .sort = in.Text("sort"),
+                                                 .reverse = in.Flag("reverse"),
+                                                 .match = in.Text("match"),
+                                                 .single_points = in.Flag("single_points"),
+                                                 .group = TextIfAny(in, "group"),
+                                                 .by = in.Text("by"),
+                                                 .limit = in.Number("limit", kDefaultRows)}));
+}
+
 Reply Perimeter(const Arguments& in, const Graph& graph) {
   perimeter::Question question = {.request = {.services = in.List("service"),
                                               .labels = in.List("label"),
@@ -87,8 +105,8 @@ Reply Perimeter(const Arguments& in, const Graph& graph) {
                                   .trial = in.Flag("trial")};
   if (!in.Text("name").empty()) question.name = in.Text("name");
   if (!in.Text("pod_label").empty()) question.pod_label = in.Text("pod_label");
-  if (in.Has("against")) question.against = in.Text("against");
-  if (in.Has("noted")) question.noted = in.Text("noted");
+  question.against = TextIfAny(in, "against");
+  question.noted = TextIfAny(in, "noted");
   const std::string format = in.Text("format");
   if (format != "json" && format != "csv")
     return {Write(graph, question, format).text, format == "kubernetes" ? "application/yaml" : "text/plain"};
@@ -140,6 +158,18 @@ class RouteTable {
   }
 
   void AddImpacts() {
+    Ask("critical", "Services, hosts and sites, by what their loss would hit.",
+        {{"list", "What to rank.", kText, false, query::kRankedLists},
+         {"sort", "The column to sort by. The highest figure comes first.", kText, false,
+          query::kRankingSorts},
+         {"reverse", "Begin at the other end.", kFlag},
+         {"match", "Only those with this in their name."},
+         {"single_points", "Only the single points of failure.", kFlag},
+         {"group", "Only the services of this group."},
+         {"by", "What makes the groups, as in the overview. By default the label team, owner or namespace."},
+         kRows,
+         kFormat},
+        pb::Ranking::descriptor(), Critical);
     Ask("blast-radius", "Who is hit, and how badly, if some services, hosts, sites or outside servers fail.",
         {Required("name", "What fails. KEY=VALUE stands for the services with that label.", kList),
          {"scope",
@@ -266,9 +296,9 @@ class RouteTable {
           return Json(view);
         });
     Ask("overview", "Services in groups, with the calls between groups.",
-        {{"by", "community, site, label:KEY, or in a small map service."}}, pb::Overview::descriptor(),
-        [](const Arguments& in, const Graph& graph) {
-          return Json(query::ViewOverview(graph, in.Text("by")));
+        {{"by", "community, site, label:KEY, or in a small map service."}, {"group", "A group to open."}},
+        pb::Overview::descriptor(), [](const Arguments& in, const Graph& graph) {
+          return Json(query::ViewOverview(graph, in.Text("by"), TextIfAny(in, "group")));
         });
     Ask("map", "The whole map, as it was published.",
         {{"rates", "Those of the newest version, or of now.", kText, false, {"published", "current"}}},

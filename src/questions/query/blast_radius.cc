@@ -9,21 +9,17 @@
 
 #include "questions/query/amounts.h"
 #include "questions/query/failure.h"
+#include "questions/query/grouping.h"
 #include "questions/query/headlines.h"
 
 namespace ripplemap::query {
 namespace {
 
-constexpr const char* kUsualGroupings[] = {"team", "owner", "namespace"};
-
 std::string ChooseGrouping(const Graph& graph, const std::string& wanted) {
   const std::span<const std::string> keys = graph.label_keys();
   if (std::ranges::binary_search(keys, wanted)) return wanted;
   if (!wanted.empty()) throw UnknownName("label", wanted, keys);
-  for (const std::string key : kUsualGroupings) {
-    if (std::ranges::binary_search(keys, key)) return key;
-  }
-  return "";
+  return UsualLabel(graph);
 }
 
 struct GroupSums {

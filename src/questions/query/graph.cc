@@ -408,6 +408,10 @@ void Graph::AddRates(Node& node) {
   const double most_of_others = std::clamp(own.high - services.low, others.low, others.high);
   node.entry_point = most_of_others > kEntryShare * std::max(calls.low, own.low) ||
                      (node.steps_into.empty() && calls.high == 0 && own.low > 0);
+  node.users_per_s =
+      node.steps_into.empty() && calls.high == 0
+          ? own
+          : Interval{std::clamp(own.low - services.high, others.low, most_of_others), most_of_others};
   const bool accounted_for = calls.narrow() && own.high <= kRatesMayDiffer * calls.high;
   const double most = accounted_for ? calls.high : kRatesMayDiffer * std::max(own.high, calls.low);
   for (Call& step : node.steps_into)

@@ -9,6 +9,7 @@
 #include "questions/query/explanation.h"
 #include "questions/query/export.h"
 #include "questions/query/names.h"
+#include "questions/query/overview.h"
 #include "questions/query/test_maps.h"
 #include "questions/query/why.h"
 

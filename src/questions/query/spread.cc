@@ -108,8 +108,7 @@ Basis Spread::BasisOf(ServiceId id) const {
 
 void Spread::DescribePath(ServiceId id, Route route, pb::BlastRadius::Hit& hit) const {
   for (hit.add_path(graph_.name(id)); route.unlisted == nullptr; route = ties_[id].route) {
-    const Standing standing = route.step->standing;
-    if (route.step->leap && standing != Standing::kDriven && standing != Standing::kDeclared) {
+    if (route.step->passes_over()) {
       const auto [caller, callee] =
           towards_callers() ? std::pair(id, route.previous) : std::pair(route.previous, id);
       std::vector<ServiceId> calls = ShortestCallPath(graph_, caller, callee, Standing::kSeen);

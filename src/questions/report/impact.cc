@@ -21,13 +21,6 @@ uint32_t RowCount(const auto& answer) {
   return answer.measured_count() + answer.inferred_count() + answer.possible_count();
 }
 
-Report Frame(const auto& answer) {
-  Report report = {.unknowns = Lines(answer.unknowns())};
-  for (const std::string& line : answer.summary())
-    report.summary.push_back(report.summary.empty() ? line : "  " + line);
-  return report;
-}
-
 Cell Path(const Hit& hit) {
   const auto& path = hit.path();
   const std::string_view gaps = hit.path_has_gaps() ? " (with unmapped steps)" : "";
@@ -92,11 +85,6 @@ Cell RateCell(double estimate, const pb::Interval& stored) {
   const Interval range = query::IntervalIn(stored);
   if (range.narrow()) return Number(estimate > 0 ? estimate : range.point());
   return {query::FigureText(If(estimate > 0, estimate), range), Positive(estimate).value};
-}
-
-void NoteCut(size_t total, Table& table) {
-  if (total > table.rows.size())
-    table.notes.push_back(fmt::format("... and {} more. --all lists them.", total - table.rows.size()));
 }
 
 Table ShortTable(std::string title, std::string subject, const Hits& hits, size_t total, bool slow = false) {

@@ -55,6 +55,17 @@ Cell Names(const std::vector<std::string>& names) {
           query::FirstOf(names, names.size(), names.size())};
 }
 
+void NoteCut(size_t total, Table& table) {
+  if (total > table.rows.size())
+    table.notes.push_back(fmt::format("... and {} more. --all lists them.", total - table.rows.size()));
+}
+
+Report Briefly(Report report, std::vector<std::string> unknowns) {
+  std::erase_if(report.tables, [](const Table& table) { return table.detail; });
+  report.unknowns = std::move(unknowns);
+  return report;
+}
+
 std::string ToText(const Report& report) {
   std::string text;
   for (const std::string& line : report.summary) text += Printable(line) + "\n";

@@ -37,11 +37,17 @@ struct Table {
   bool detail = false;             // a brief answer leaves it out
 };
 
+// Says below the table if it has fewer rows than `total`.
+void NoteCut(size_t total, Table& table);
+
 struct Report {
   std::vector<std::string> summary;
   std::vector<Table> tables;
   std::vector<std::string> unknowns;
 };
+
+// Leaves out the details, and puts `unknowns` in the place of the report's own.
+Report Briefly(Report report, std::vector<std::string> unknowns);
 
 // Control characters are shown as escapes. Empty tables are left out.
 std::string ToText(const Report& report);

@@ -8,6 +8,7 @@ import { searchBox } from "./search";
 import { blastRadiusView, questionForm } from "./views/blast_radius";
 import { changesView } from "./views/changes";
 import { coverageView } from "./views/coverage";
+import { criticalView } from "./views/critical";
 import { experimentsView } from "./views/experiments";
 import { healthView } from "./views/health";
 import { outsideView } from "./views/outside";
@@ -19,6 +20,7 @@ import { whyView } from "./views/why";
 
 const VIEWS = new Map<string, Viewer>([
   ["", overviewView],
+  ["critical", criticalView],
   ["service", serviceView],
   ["blast-radius", blastRadiusView],
   ["health", healthView],
@@ -30,7 +32,7 @@ const VIEWS = new Map<string, Viewer>([
   ["experiments", experimentsView],
 ]);
 const TABS = {
-  "": "Overview", "blast-radius": "What if", health: "Health", outside: "Outside", changes: "Changes", coverage: "Coverage",
+  "": "Overview", critical: "Ranking", "blast-radius": "What if", health: "Health", outside: "Outside", changes: "Changes", coverage: "Coverage",
   perimeter: "Perimeters", experiments: "Experiments",
 };
 
@@ -116,14 +118,14 @@ async function render(): Promise<void> {
     <>
       {Object.entries(TABS).map(([tab, name]) => <a href={link(tab)} aria-current={tab === view && "page"}>{name}</a>)}
       {versionChip(shown.version)}
-      {hasToken() && action("Copy link", copyLink, { class: "text" })}
+      {hasToken() && action("Copy link", copyLink, { class: "text" }, "Link copied")}
       {hasToken() && <button class="text" onclick={() => useToken(null)}>Sign out</button>}
     </>,
   );
   main.replaceChildren(shown.body);
   if (params.has("instead_of")) main.prepend(<p class="error" role="alert">Nothing is named “{params.get("instead_of")}”. This is the nearest name.</p>);
-  enterView(main.dataset.view !== view || params.has("name") || params.has("from"));
-  main.dataset.view = view;
+  enterView(main.dataset.title !== shown.title || params.has("name") || params.has("from"));
+  main.dataset.title = shown.title;
   main.setAttribute("aria-busy", "false");
 }
 

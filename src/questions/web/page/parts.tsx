@@ -29,6 +29,11 @@ export function heading(kind: string, title: Child, ...details: Child[]): HTMLEl
   return <div class="heading"><p class="kind">{kind}</p><h1>{title}</h1>{details.map((d) => d && <p>{d}</p>)}</div>;
 }
 
+/** With the first lines that the command prints. */
+export function summaryHeading(kind: string, title: Child, summary: string[], ...details: Child[]): HTMLElement {
+  return heading(kind, title, summary.map((line) => <span class="headline">{line}</span>), ...details);
+}
+
 export function card(title: Child, aside: Child, ...body: Child[]): HTMLElement {
   return <section class="card"><div class="card-head"><h2>{title}</h2><div>{aside}</div></div>{body}</section>;
 }
@@ -51,11 +56,13 @@ export function picker(label: string, options: [text: string, href: string][], c
   );
 }
 
-/** A button whose failure is shown beside it. */
-export function action(label: string, run: () => Promise<unknown>, props: Record<string, unknown> = {}): HTMLElement {
+/** A button whose failure is shown beside it. After a success it reads `done`. */
+export function action(label: string, run: () => Promise<unknown>, props: Record<string, unknown> = {}, done = label): HTMLElement {
   const error = <span class="error" role="alert" />;
-  const click = () => run().then(() => (error.textContent = ""), (failure: Error) => (error.textContent = failure.message));
-  return <span>{error}<button onclick={click} {...props}>{label}</button></span>;
+  const show = (text: string, failure = "") => ([button.textContent, error.textContent] = [text, failure]);
+  const click = () => run().then(() => show(done), (failure: Error) => show(label, failure.message));
+  const button: HTMLElement = <button onclick={click} {...props}>{label}</button>;
+  return <span>{error}{button}</span>;
 }
 
 export const saveButton = (label: string, path: string, params: Params, file: string) =>
@@ -64,7 +71,7 @@ export const saveButton = (label: string, path: string, params: Params, file: st
 export const csvButton = (path: string, params: Params) =>
   saveButton("CSV", path, { ...params, format: "csv", limit: 2 ** 32 - 1 }, `${path}.csv`);
 
-export type Column<Row> = [title: string, cell: (row: Row) => Child, style?: "number"];
+export type Column<Row> = [title: Child, cell: (row: Row) => Child, style?: "number"];
 
 /** `total` is how many rows the whole answer has, of which `rows` may be only the first. */
 export function table<Row>(rows: Row[], columns: Column<Row>[], { total = rows.length, first = FIRST_ROWS, place = tablePlace() } = {}): HTMLElement {

@@ -34,8 +34,15 @@ export interface Test {
   slot_times?: { excess_ms: number[]; marked: number[]; unmarked: number[] };
   progress: { at: string; statistic: number }[];
 }
-export interface Group { name: string; services: string[]; internal_edges: number }
-export interface Link { from: number; to: number; edges: number; waits: number; seen: number }
+export interface Group { name: string; services: string[]; internal_edges: number; entry_point_count: number }
+export interface Link {
+  from: number; to: number; edges: number; waits: number; seen: number; declared: number; optional: number; calls_per_s: number;
+}
+export interface Rank {
+  name: string; hit_count: number; waiting_count: number; entry_point_count: number; single_point: string; entry_point: boolean;
+  requests_per_s?: number; caller_count: number; callee_count: number; group: string; down_count: number; down: string[];
+  words: { users_per_s: string; runs_on: string };
+}
 export interface Figures { requests_per_s?: number; refusals_per_s?: number; p50_ms?: number; p99_ms?: number }
 interface Breach { from: string; to: string; basis: string; path: string[] }
 interface Answer { version: number; unknowns: Gaps }
@@ -56,7 +63,7 @@ export interface Answers {
     failed: { service: string; share: number; entry_point: boolean }[]; down_count: number; failed_count: number;
     other_clients: { client: string; owner: string }[]; other_client_count: number;
     affected: Hit[]; suspects: string[]; suspect_count: number;
-    by: string; groupings: string[]; groups: (Counts & { name: string; down_count: number; requests_per_s: number; requests_range: Interval })[];
+    by: string; groupings: string[]; groups: (Counts & { name: string; down_count: number; requests_per_s: number; requests_range: Interval; possible_per_s: number; possible_range: Interval })[];
     group_count: number;
   };
   dependencies: Answer & Counts & {
@@ -77,7 +84,11 @@ export interface Answers {
   };
   overview: Answer & {
     by: string; groupings: string[]; groups: Group[]; links: Link[];
-    hubs: { service: string; callers: number; requests_per_s: number }[];
+    opened?: { name: string; nodes: Group[]; links: Link[] };
+  };
+  critical: Answer & {
+    summary: string[]; sort: string; by: string; services: Rank[]; service_count: number; hosts: Rank[]; host_count: number;
+    sites: Rank[]; site_count: number; entry_points: Rank[]; entry_point_count: number;
   };
   diff: {
     from_version: number; to_version: number; change_count: number; services_added: string[];

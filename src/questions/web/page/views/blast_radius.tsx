@@ -4,7 +4,7 @@ import { count, known, number, rate } from "../format";
 import { hitGraph } from "../hit_graph";
 import { basisLegend, hitColumns, rowCount } from "../hits";
 import { ask, link, relink } from "../links";
-import { badge, card, Column, csvButton, heading, meter, MOST_ROWS, names, picker, serviceLink, table, unknowns } from "../parts";
+import { badge, card, Column, csvButton, heading, meter, MOST_ROWS, names, picker, serviceLink, summaryHeading, table, unknowns } from "../parts";
 import { Answers, Hit } from "../types";
 import { Viewer } from "./view";
 
@@ -43,23 +43,28 @@ function groupCard(blast: Blast): Child {
       ["Inferred", (group) => known(group.inferred_count), "number"],
       ["Requests hit", (group) => rate(group.requests_per_s, group.requests_range), "number"],
       ["Possible", (group) => known(group.possible_count), "number"],
+      ["Possibly hit", (group) => rate(group.possible_per_s, group.possible_range), "number"],
     ], { total: blast.group_count }));
 }
+
+/** Spaces and commas part the names, but not within quotes. */
+const namesIn = (text: string) => [...text.matchAll(/"([^"]+)"|[^\s,]+/g)].map(([word, quoted]) => quoted ?? word);
+const typed = (name: string) => (/[\s,]/.test(name) ? `"${name}"` : name);
 
 export function questionForm(params: URLSearchParams): HTMLElement {
   const submit = (event: Event) => {
     event.preventDefault();
     const fields = new FormData(event.target as HTMLFormElement);
     const text = (name: string) => (fields.get(name) as string).trim();
-    const name = text("name").split("\n").map((line) => line.trim()).filter(Boolean);
+    const name = namesIn(text("name"));
     const scope = name.join() === params.getAll("name").join() ? params.get("scope") : null;
     ask(link("blast-radius", { name, scope, slow: text("slow").replace(/ /g, "") || null, by: params.get("by") }));
   };
   return (
     <form class="card fields" onsubmit={submit}>
       <label class="wide">
-        Services, hosts, sites, labels (KEY=VALUE) or outside servers, one on each line
-        <textarea name="name" rows={Math.max(1, params.getAll("name").length)} required>{params.getAll("name").join("\n")}</textarea>
+        Services, hosts, sites, labels (KEY=VALUE) or outside servers, with spaces between them
+        <input name="name" value={params.getAll("name").map(typed).join(" ")} required />
       </label>
       <label>Only slower, by <input name="slow" size="7" placeholder="50ms" value={params.get("slow") ?? ""} /></label>
       <button class="primary">Who is hit?</button>
@@ -81,7 +86,7 @@ export const blastRadiusView: Viewer = async (params) => {
   const site = blast.site && <a href={relink({ name: blast.site, scope: "site" })}>What if all of {blast.site} does?</a>;
   const body = (
     <>
-      {heading("Blast radius", blast.name, blast.summary[0], blast.summary.slice(1).map((line) => <span class="headline">{line}</span>), site)}
+      {summaryHeading("Blast radius", blast.name, blast.summary, site)}
       {questionForm(params)}
       {affectedCard(blast)}
       <div class="columns">

@@ -1,59 +1,84 @@
 import { get } from "../api";
+import { callGraph, groupName } from "../call_graph";
 import { callLegend } from "../calls";
-import { Fragment, h } from "../dom";
-import { count, known, number } from "../format";
-import { groupGraph, groupName } from "../group_graph";
-import { link, relink } from "../links";
-import { card, names, picker, saveButton, serviceLink, table, unknowns } from "../parts";
-import { serviceGraph } from "../service_graph";
-import { Answers, Group } from "../types";
-import { coverageFigures } from "./coverage";
-import { Viewer } from "./view";
+import { Child, Fragment, h } from "../dom";
+import { count, number } from "../format";
+import { link, Params, relink } from "../links";
+import { card, Column, heading, names, picker, saveButton, summaryHeading, table, unknowns } from "../parts";
+import { placeColumns, RANK_LEGEND, SERVICE_COLUMNS } from "../ranks";
+import { Answers, Rank } from "../types";
+import { View, Viewer } from "./view";
 
-const MEMBERS_SHOWN = 40;
+const SERVICES_SHOWN = 10;
+const OTHERS_SHOWN = 5;
 
-function groupCard(group: Group, by: string): HTMLElement {
-  const label = `${by.replace("label:", "")}=${group.name}`;
-  const perimeter = by.startsWith("label:") && group.name && <a href={link("perimeter", { label })}>Perimeter</a>;
-  return card(groupName(group), perimeter,
-    <p class="more">{count(group.services.length, "service")}, with {count(group.internal_edges, "proved call")} among them.</p>,
-    <p>{names(group.services, serviceLink, MEMBERS_SHOWN)}</p>);
+type Overview = Answers["overview"];
+
+function rankCard(title: string, rows: Rank[], total: number, columns: Column<Rank>[], question: Params, ...below: Child[]): Child {
+  return total > 0 && card(title, <a href={link("critical", question)}>{total > rows.length ? `All ${number(total)}` : "Sort and filter"}</a>, table(rows, columns), below);
 }
 
-function groupList(groups: Group[]): HTMLElement {
-  const open = (name: string) => <a href={relink({ group: name })}>{name || "(none)"}</a>;
-  return <p class="more">Groups: {names(groups.map((group) => group.name), open, 4)}</p>;
+function serviceCard(title: string, { services, service_count }: Answers["critical"], question: Params = {}): Child {
+  return rankCard(title, services, service_count, Object.values(SERVICE_COLUMNS), question, <p class="more">{RANK_LEGEND}</p>);
 }
 
-function hubsCard(hubs: Answers["overview"]["hubs"]): HTMLElement {
-  return card("Most called", null, table(hubs, [
-    ["Service", (hub) => serviceLink(hub.service)],
-    ["Callers", (hub) => number(hub.callers), "number"],
-    ["Requests", (hub) => known(hub.requests_per_s, "/s"), "number"],
-  ]));
+function otherCards(ranking: Answers["critical"]): Child {
+  const places = (scope: "host" | "site") => Object.values(placeColumns(scope));
+  const { name, users, hosts } = SERVICE_COLUMNS;
+  return [
+    rankCard("Hosts", ranking.hosts.slice(0, OTHERS_SHOWN), ranking.host_count, places("host"), { list: "hosts" }),
+    ranking.site_count > 1 && rankCard("Sites", ranking.sites.slice(0, OTHERS_SHOWN), ranking.site_count, places("site"), { list: "sites" }),
+    rankCard("Entry points", ranking.entry_points.slice(0, OTHERS_SHOWN), ranking.entry_point_count, [name, users, hosts], { list: "entry-points" }),
+  ];
 }
 
-export const overviewView: Viewer = async (params) => {
-  const overview = await get("overview", { by: params.get("by") });
-  const { version, by, groupings, groups, links } = overview;
-  const coverage = await get("coverage", { version, limit: 0 });
-  const chosen = groups.find((group) => group.name === params.get("group"));
+function pictureCard({ version, by, groupings, groups, links }: Overview): HTMLElement {
   const options = groupings.map((name): [string, string] => [name.replace("label:", ""), relink({ by: name, group: null })]);
   const tools = [
     picker("Group by", options, groupings.indexOf(by)),
     saveButton("DOT", "export", { version, format: "dot" }, "map.dot"),
     saveButton("GraphML", "export", { version, format: "graphml" }, "map.graphml"),
   ];
+  const open = (name: string) => <a href={relink({ by, group: name })}>{groupName(name)}</a>;
+  return card("Who calls whom", tools, callLegend(), callGraph("Calls", groups, links, by === "service" ? groups.length : 0),
+    by !== "service" && <p class="more">Groups: {names(groups.map((group) => group.name), open)}</p>);
+}
+
+async function groupView({ version, by, groups, unknowns: gaps }: Overview, { name, nodes, links }: NonNullable<Overview["opened"]>): Promise<View> {
+  const group = groups.find((one) => one.name === name)!;
+  const ranking = await get("critical", { version, list: "services", by, group: name, limit: SERVICES_SHOWN });
+  const drawn = nodes.filter((node) => node.services.length > 0).length;
+  const label = by.startsWith("label:") && name && `${by.replace("label:", "")}=${name}`;
+  const tools = label && [<a href={link("blast-radius", { name: label })}>What if it fails?</a>, <a href={link("perimeter", { label })}>Perimeter</a>];
   const body = (
     <>
-      {coverageFigures(coverage)}
-      <div class="columns wide-left">
-        {card("Who calls whom", tools, callLegend(),
-          by === "service" ? serviceGraph(groups, links) : [groupGraph(groups, links, chosen), groupList(groups)])}
-        {chosen ? groupCard(chosen, by) : hubsCard(overview.hubs)}
-      </div>
-      {unknowns(overview.unknowns)}
+      {heading(by.replace("label:", ""), groupName(name), [
+        `${count(group.services.length, "service")}, with ${count(group.internal_edges, "proved call")} among them. `,
+        <a href={relink({ group: null })}>Back to all groups</a>,
+      ])}
+      {card(drawn < group.services.length ? `Its ${drawn} busiest services, and their calls` : "Its services and their calls", tools,
+        callLegend(), callGraph("Calls", nodes, links, drawn))}
+      {serviceCard("What their loss would hit", ranking, { by, group: name })}
+      {unknowns(gaps)}
     </>
   );
-  return { title: "Overview", version, body };
+  return { title: groupName(name), version, body };
+}
+
+export const overviewView: Viewer = async (params) => {
+  const [overview, ranking] = await Promise.all([
+    get("overview", { by: params.get("by"), group: params.get("group") }),
+    get("critical", { limit: SERVICES_SHOWN }),
+  ]);
+  if (overview.opened) return groupView(overview, overview.opened);
+  const body = (
+    <>
+      {summaryHeading("Overview", "What matters most", ranking.summary)}
+      {serviceCard("Services", ranking)}
+      {pictureCard(overview)}
+      {otherCards(ranking)}
+      {unknowns(ranking.unknowns)}
+    </>
+  );
+  return { title: "Overview", version: ranking.version, body };
 };

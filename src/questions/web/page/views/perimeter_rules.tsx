@@ -10,19 +10,26 @@ type Named = Params & { name: string };
 
 /** Each has a field with one value on a line. */
 const LISTS = { service: "Services", label: "Labels, as KEY=VALUE", around: "The communities of", allow: "Reviewed list" };
-const WORDS = { allow_doubts: "Allow the doubts", deny_doubts: "Deny the doubts", accept: "Accept the risks", container_link: "Container links" };
+const WORDS = { allow_doubts: "Allow the doubts", deny_doubts: "Deny the doubts", container_link: "Container links" };
+const RISKS = ["silent", "leaks", "containers", "unlisted", "cluster", "nodes", "plugin", "labels", "young"];
+/** The controls that stand for the command's options, which warnings and refusals name. */
+const CONTROLS: Record<string, string> = {
+  ...WORDS, accept: "Accept the risks", allow: LISTS.allow, name: "Name", strict: "Cut all…", "format review": "List to review",
+};
+const inPageTerms = (text: string) =>
+  text.replace(/--(format review|[a-z-]+)/g, (flag, name: string) => (name.replace("-", "_") in CONTROLS ? `“${CONTROLS[name.replace("-", "_")]}”` : flag));
 const FLAGS = { strict: "Cut all that is neither proved nor reviewed", egress: "Also limit what they may call" };
 
 export function questionIn(params: URLSearchParams): Params {
-  return Object.fromEntries(Object.keys({ ...LISTS, ...WORDS, ...FLAGS }).map((name) => [name, params.getAll(name)]));
+  return Object.fromEntries(["accept", ...Object.keys({ ...LISTS, ...WORDS, ...FLAGS })].map((name) => [name, params.getAll(name)]));
 }
 
 /** What the form has now, drawn or not. */
 function choicesIn(form: HTMLFormElement): Record<string, string[]> {
   const fields = new FormData(form);
   const values = (between: RegExp) => (name: string) =>
-    [name, ((fields.get(name) ?? "") as string).split(between).map((text) => text.trim()).filter(Boolean)] as const;
-  const words = ["name", ...Object.keys({ ...WORDS, ...FLAGS })];
+    [name, (fields.getAll(name) as string[]).join("\n").split(between).map((text) => text.trim()).filter(Boolean)] as const;
+  const words = ["name", "accept", ...Object.keys({ ...WORDS, ...FLAGS })];
   return Object.fromEntries([...Object.keys(LISTS).map(values(/\n/)), ...words.map(values(/[\s,]/))]);
 }
 
@@ -54,6 +61,12 @@ export function choiceCard(params: URLSearchParams, suggestedName = ""): HTMLEle
         {Object.entries(WORDS).map(([name, text]) => <label>{text} <input name={name} value={params.getAll(name).join(", ")} /></label>)}
       </div>
       <div class="fields">
+        {CONTROLS.accept}
+        {RISKS.map((risk) => (
+          <label><input type="checkbox" name="accept" value={risk} checked={params.getAll("accept").some((word) => word === risk || word === "all")} /> {risk}</label>
+        ))}
+      </div>
+      <div class="fields">
         {Object.entries(FLAGS).map(([name, text]) => (
           <label><input type="checkbox" name={name} value="true" checked={params.get(name) === "true"} /> {text}</label>
         ))}
@@ -79,6 +92,10 @@ export function doubtsCard({ unproven, undecided_count }: Answers["perimeter"]):
     )));
 }
 
+function refuse(failure: Error): never {
+  throw new Error(inPageTerms(failure.message));
+}
+
 export function rulesCard(question: Named, { hosts, warnings, blocked_count }: Answers["perimeter"], ...notes: Child[]): HTMLElement {
   const { name } = question;
   const kinds: [text: string, params: Params, file: string][] = [
@@ -96,7 +113,7 @@ export function rulesCard(question: Named, { hosts, warnings, blocked_count }: A
   const view = async () => {
     shown.replaceChildren();
     const asked = chosen();
-    const text = await getText("perimeter", asked);
+    const text = await getText("perimeter", asked).catch(refuse);
     if (JSON.stringify(asked) === JSON.stringify(chosen())) shown.textContent = text;
   };
   const file = () => kinds[kind.selectedIndex][2].replace(name, trial.checked ? `${name}_trial` : name);
@@ -104,13 +121,13 @@ export function rulesCard(question: Named, { hosts, warnings, blocked_count }: A
   return card("Rules", lists,
     <p>They are named <code>{name}</code>, and replace only rules of that name.</p>,
     blocked_count > 0 && <p class="error">These rules may cut {count(blocked_count, "channel")} that no edge proves. They are listed below.</p>,
-    warnings.map((warning) => <p>{warning}</p>),
+    warnings.map((warning) => <p>{inPageTerms(warning)}</p>),
     notes,
     <div class="fields" onchange={() => shown.replaceChildren()}>
       {kind}
       <label>{trial} A trial, which only notes whom it would refuse</label>
       {action("View", view)}
-      {action("Download", async () => download("perimeter", chosen(), file()))}
+      {action("Download", async () => download("perimeter", chosen(), file()).catch(refuse))}
     </div>,
     shown);
 }
