@@ -11,9 +11,9 @@ void AddExportCommand(CLI::App& app) {
     std::vector<std::string> kinds = query::kDefaultExportKinds;
   };
   auto options = std::make_shared<Options>();
-  CLI::App* command =
-      app.add_subcommand("export", "Print the map for Graphviz, Gephi, Backstage and other tools");
-  command->add_option("--kind", options->kinds, "Any of calls, drives, seen, depends, reaches and precedes")
+  CLI::App* command = app.add_subcommand("export", "Print the map for Graphviz, Gephi, Backstage or a CMDB");
+  command
+      ->add_option("--kind", options->kinds, fmt::format("Any of {}", fmt::join(query::kExportKinds, ", ")))
       ->delimiter(',')
       ->capture_default_str();
   options->AddOptions(*command, query::kExportFormats);

@@ -1,9 +1,10 @@
-"""Checks in a real browser that the page's rankings are those of `ripplemap critical`."""
+"""Checks in a real browser that the page's rankings and optional calls are those of the commands."""
 
+import json
 import re
 import unittest
 
-from command_case import CommandCase
+from command_case import SHOP_FILE, CommandCase
 from large_map import make_versions
 from page import Page, serve
 from selenium.webdriver.common.keys import Keys
@@ -16,29 +17,37 @@ return Object.fromEntries([...document.querySelectorAll(".card:not(.unknowns)")]
 """
 
 
+NOTE = "<b>Shows</b> the cached balance"
+
+
 def plain(cells: list[str]) -> list[str]:
     """Without the marks, which the page has as badges."""
-    return [re.sub(r" ?\(?(entry|single) point\)?$", "", cell).strip() or "-" for cell in cells]
+    return [re.sub(r" ?\(?((entry|single) point|optional)\)?$", "", cell).strip() or "-" for cell in cells]
 
 
-class RankingTest(CommandCase):
-    def setUp(self) -> None:
-        super().setUp()
-        self.map = "--map=" + self.save("map.json", make_versions(1, 300, 500)[1])
+class PageCase(CommandCase):
+    def serve(self, content: object) -> None:
+        self.map = "--map=" + self.save("map.json", content)
         url, token = self.enterContext(serve(self.map))
         self.page = self.enterContext(Page(url))
         self.page.open(f"token={token}")
 
-    def printed(self, *arguments: str) -> dict[str, list[list[str]]]:
+    def printed(self, *arguments: str, command: str = "critical") -> dict[str, list[list[str]]]:
         """Each table's rows, by its title."""
-        blocks = [block.splitlines() for block in self.run_command("critical", *arguments, self.map).stdout.split("\n\n")]
+        blocks = [block.splitlines() for block in self.run_command(command, *arguments, self.map).stdout.split("\n\n")]
         return {
-            title: [plain(cells) for line in lines[1:] if len(cells := re.split(r"  +", line.strip())) > 4]
+            title: [plain(cells) for line in lines[1:] if len(cells := re.split(r"  +", line.strip())) > 3]
             for title, *lines in blocks
         }
 
     def shown(self, title: str, columns: int) -> list[list[str]]:
         return [plain(row[:columns]) for row in self.page.driver.execute_script(TABLES)[title]]
+
+
+class RankingTest(PageCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.serve(make_versions(1, 300, 500)[1])
 
     def test_the_first_view_is_the_command(self) -> None:
         printed = self.printed("--limit=10")
@@ -78,6 +87,30 @@ class RankingTest(CommandCase):
         self.assertEqual(len(drawn), 30)
         self.assertTrue(all(re.fullmatch(r"service-1\d\d", name or "") for name in drawn), drawn)
         self.assertTrue(self.page.find_all('a.edge[href*="why"]'))
+
+
+class OptionalCallsTest(PageCase):
+    def test_the_page_shows_them_as_the_command_does(self) -> None:
+        shop = json.loads(SHOP_FILE.read_text())
+        shop["catalog"]["declared"] = [
+            {"from": "orders", "to": "ledger", "optional": True, "note": NOTE},
+            {"from": "reports", "to": "web"},
+        ]
+        self.serve(shop)
+        self.assertEqual(len(self.page.find_all("a.edge.declared")), 1)
+        self.assertEqual(len(self.page.find_all("path[marker-start]")), 1)
+        title = "Optional calls, as the catalog declares"
+        for query, arguments, hit in ("", [], 0), ("&slow=9ms", ["--slow=9ms"], 4):
+            self.page.open(f"/blast-radius?name=ledger{query}")
+            answer = self.ask("blast-radius", "ledger", *arguments, self.map)
+            self.assertEqual(len(answer["affected"]), hit)
+            self.assertEqual([line.text for line in self.page.find_all(".headline")], answer["summary"])
+            rows = self.shown(title, 4)
+            self.assertEqual(rows, self.printed("ledger", *arguments, command="blast-radius")[title])
+            self.assertEqual(rows[0][2], NOTE)
+            self.assertIn("orders is proved to wait", rows[0][3])
+        self.page.open("/service?name=orders")
+        self.assertEqual(self.shown("What the catalog declares", 4), rows)
 
 
 if __name__ == "__main__":

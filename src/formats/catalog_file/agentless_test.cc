@@ -44,5 +44,18 @@ TEST(DeclaredCalls, AreWrittenAsTheyAreRead) {
   EXPECT_THAT([] { ParseCatalog("declared: [{from: a, calls: a}]", kYaml); }, FailsWith("to itself"));
 }
 
+TEST(DeclaredCalls, MayBeOptionalWithANoteButOnlyOnce) {
+  const pb::Catalog read =
+      ParseCatalog("declared: [{from: a, calls: [b, c], optional: true, note: 'no: 007'}]", kYaml);
+  EXPECT_EQ(read.declared(1).ShortDebugString(), R"(from: "a" to: "c" optional: true note: "no: 007")");
+  EXPECT_EQ(ParseCatalog(FormatCatalog(read, kYaml), kYaml).DebugString(), read.DebugString());
+  EXPECT_THAT(
+      [] { ParseCatalog("declared: [{from: a, calls: b}, {from: a, calls: b, optional: true}]", kYaml); },
+      FailsWith("declared twice"));
+  EXPECT_THAT(
+      [] { ParseCatalog("declared: [{from: a, calls: b, note: " + std::string(501, 'x') + "}]", kYaml); },
+      FailsWith("note: is longer"));
+}
+
 }  // namespace
 }  // namespace ripplemap

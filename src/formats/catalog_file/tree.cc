@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "engine/catalog/ambiguous_prefix.h"
 #include "formats/catalog_file/adoption.h"
@@ -15,6 +16,7 @@ namespace ripplemap::catalog_file {
 namespace {
 
 constexpr int kFormat = 1;
+constexpr size_t kMaxNoteBytes = 500;
 constexpr size_t kMaxCmdbBytes = 64 * kMebibyte;
 
 bool ReadFlag(const Tree& value) { return ParseFlag(Text(value)); }
@@ -150,17 +152,22 @@ void ReadOutside(const Tree& entry, pb::Catalog::Outside& outside) {
                      {"ports", "port", false, ports}});
 }
 
-void ReadDeclared(const Tree& entry, pb::Catalog& catalog) {
-  std::string from;
+void ReadDeclared(const Tree& entry, std::set<std::pair<std::string, std::string>>& pairs,
+                  pb::Catalog& catalog) {
+  pb::Catalog::DeclaredCall call;
   std::vector<std::string> callees;
-  ReadFields(entry, {{"from", "from", true, [&](auto& v) { from = ParseName(Text(v)); }},
-                     {"calls", "to", true, [&](auto& v) { callees = Texts(v); }}});
+  ReadFields(entry, {{"from", "from", true, [&](auto& v) { call.set_from(ParseName(Text(v))); }},
+                     {"calls", "to", true, [&](auto& v) { callees = Texts(v); }},
+                     {"optional", "optional", false, [&](auto& v) { call.set_optional(ReadFlag(v)); }},
+                     {"note", "note", false, [&](auto& v) { call.set_note(std::string(Trim(Text(v)))); }}});
   if (callees.empty()) throw Error("calls: is empty");
+  if (call.note().size() > kMaxNoteBytes) throw Error("note: is longer than {} bytes", kMaxNoteBytes);
   for (const std::string& callee : callees) {
-    pb::Catalog::DeclaredCall& call = *catalog.add_declared();
-    call.set_from(from);
     call.set_to(Within("calls", [&] { return ParseName(callee); }));
-    if (call.to() == from) throw Error("calls: a service's calls to itself are no edge");
+    if (call.to() == call.from()) throw Error("calls: a service's calls to itself are no edge");
+    if (!pairs.emplace(call.from(), call.to()).second)
+      throw Error("calls: the call from {:?} to {:?} is declared twice", call.from(), call.to());
+    *catalog.add_declared() = call;
   }
 }
 
@@ -196,7 +203,8 @@ pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
   const auto host = [&](const Tree& entry) { ReadHost(entry, *catalog.add_hosts()); };
   const auto service = [&](const Tree& entry) { ReadService(entry, *catalog.add_services()); };
   const auto outside = [&](const Tree& entry) { ReadOutside(entry, *catalog.add_outside()); };
-  const auto declared = [&](const Tree& entry) { ReadDeclared(entry, catalog); };
+  std::set<std::pair<std::string, std::string>> pairs;
+  const auto declared = [&](const Tree& entry) { ReadDeclared(entry, pairs, catalog); };
   const auto format = [](const Tree& value) {
     if (value != kFormat && value != std::to_string(kFormat))
       throw Error("this release reads format {} only", kFormat);
@@ -249,8 +257,11 @@ Tree WriteTree(const pb::Catalog& catalog) {
     tree["outside"].push_back({{"name", outside.name()}, {"addresses", outside.addresses()}});
     if (!outside.ports().empty()) tree["outside"].back()["ports"] = outside.ports();
   }
-  for (const auto& call : catalog.declared())
+  for (const auto& call : catalog.declared()) {
     tree["declared"].push_back({{"from", call.from()}, {"calls", call.to()}});
+    if (call.optional()) tree["declared"].back()["optional"] = true;
+    if (!call.note().empty()) tree["declared"].back()["note"] = call.note();
+  }
   for (const auto& rule : catalog.adopt()) tree["adopt"].push_back(WriteRule(rule));
   for (const auto& rule : catalog.never()) tree["never"].push_back(WriteNeverRule(rule));
   return tree;

@@ -305,7 +305,8 @@ class RouteTable {
         pb::Map::descriptor(), [](const Arguments&, const Graph& graph) { return Json(graph.map()); });
     Ask("export", "The map for other graph tools.",
         {{"format", "The file format.", kText, false, query::kExportFormats},
-         {"kind", "Any of calls, drives and seen (the default), depends, reaches and precedes.", kList}},
+         {"kind", "Any of calls, drives, seen and declared (the default), depends, reaches and precedes.",
+          kList}},
         nullptr, Export);
   }
 

@@ -81,9 +81,7 @@ class Judge {
 
   // `earlier` is null unless only new calls count.
   void CheckCalls(const EarlierCalls* earlier) {
-    std::vector<ServiceId> callees;
-    std::ranges::copy_if(graph_.services(), std::back_inserter(callees),
-                         [this](ServiceId id) -> bool { return to_[id]; });
+    const std::vector<ServiceId> callees = MembersOf(graph_, to_);
     for (const ServiceId id : callees) AddProved(id, earlier);
     for (const ServiceId id : callees) AddDriven(id, earlier);
     // A pair counts once, by the surest of its entries.
@@ -110,7 +108,9 @@ class Judge {
       if (to_[id] && from_[id]) throw Error("{:?} is on both sides; put it under except", graph_.name(id));
     }
     const query::Spread& spread = dependents.spread;
-    const ServiceSet proved = ProvedToWait();
+    // Experiments have shown each step from these. A trace alone can be wrong.
+    const ServiceSet proved = Reach(graph_, MembersOf(graph_, to_), query::Towards::kCallers,
+                                    [](const query::Call& step) { return step.measured() || step.implied; });
     for (const ServiceId id : spread.reached()) {
       if (!from_[id]) continue;
       // Even where no delay passed, a later request may wait for the call.
@@ -127,7 +127,9 @@ class Judge {
       Add(/*doubt=*/true,
           [&] { return MakeBreach(graph_.name(id), fmt::to_string(fmt::join(rule_.to(), ", ")), kInDoubt); });
     }
-    Conclude(CallersAndAllBehindThem());
+    // A new call by any of these could make a dependency.
+    Conclude(Reach(graph_, MembersOf(graph_, from_), query::Towards::kCallees,
+                   [this](const query::Call& step) { return !to_[step.other]; }));
   }
 
  private:
@@ -228,42 +230,6 @@ class Judge {
     const pb::Unexplained& traffic = *channel.traffic;
     return channel.from != kNoService ||
            (!traffic.owner().empty() && channel.clients.size() > 1 && !traffic.may_be_another());
-  }
-
-  // Those from which experiments have shown each step to a forbidden callee. A trace alone can be wrong.
-  ServiceSet ProvedToWait() const {
-    ServiceSet reached = to_;
-    std::vector<ServiceId> left;
-    std::ranges::copy_if(graph_.services(), std::back_inserter(left),
-                         [this](ServiceId id) { return to_[id]; });
-    while (!left.empty()) {
-      const ServiceId id = left.back();
-      left.pop_back();
-      for (const query::Call& step : graph_.StepsInto(id)) {
-        if (reached[step.other] || !(step.measured() || step.implied)) continue;
-        reached[step.other] = true;
-        left.push_back(step.other);
-      }
-    }
-    return reached;
-  }
-
-  // A new call by any of these could make a dependency.
-  ServiceSet CallersAndAllBehindThem() const {
-    ServiceSet reached = from_;
-    std::vector<ServiceId> left;
-    std::ranges::copy_if(graph_.services(), std::back_inserter(left),
-                         [this](ServiceId id) { return from_[id]; });
-    while (!left.empty()) {
-      const ServiceId id = left.back();
-      left.pop_back();
-      for (const query::Call& step : graph_.StepsFrom(id)) {
-        if (reached[step.other] || to_[step.other]) continue;
-        reached[step.other] = true;
-        left.push_back(step.other);
-      }
-    }
-    return reached;
   }
 
   void Conclude(const ServiceSet& callers) {

@@ -164,7 +164,7 @@ class Equations {
     for (const Call& step : spread_.StepsBack(sum.id)) {
       const double lost = spread_.origins().shares[step.other];
       const bool onward = ruled_out ? spread_.Reached(step.other) : spread_.MayWait(step.other);
-      if ((step.no_delay && !ruled_out) || (lost == 0 && !onward)) continue;
+      if ((step.no_delay && !ruled_out) || (lost == 0 && !onward) || spread_.StopsAt(step)) continue;
       // No other term has the calls behind a `drives`, and their rate is unknown.
       const bool passes_over = step.leap && step.standing != Standing::kDriven;
       terms_.push_back(

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "questions/query/amounts.h"
+#include "questions/query/declared.h"
 #include "questions/query/failure.h"
 #include "questions/query/grouping.h"
 #include "questions/query/headlines.h"
@@ -44,7 +45,10 @@ class Writer {
       : graph_(graph),
         failure_(failure),
         limit_(question.limit),
-        spread_(graph, {.shares = failure.lost, .calls = failure.calls, .hosts = failure.hosts}),
+        spread_(graph, {.shares = failure.lost,
+                        .calls = failure.calls,
+                        .hosts = failure.hosts,
+                        .fail = question.slow_ms == 0}),
         suspects_(SuspectPaths(graph, Towards::kCallers).Find(spread_)),
         amounts_(FindAmounts(spread_, suspects_.calls)),
         answer_(answer) {}
@@ -76,6 +80,7 @@ class Writer {
     if (const uint32_t driven = standings[static_cast<size_t>(Standing::kDriven)])
       answer_.set_drives_count(driven);
     answer_.set_seen_count(standings[static_cast<size_t>(Standing::kSeen)]);
+    ListOptionalCalls(spread_, limit_, answer_);
   }
 
   void AddGroups() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "questions/query/declared.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
@@ -89,6 +90,13 @@ pb::ServiceView ViewService(const Graph& graph, const std::string& name, size_t 
   view.set_dependency_count(ListDepends(graph.Outgoing(id), limit, *view.mutable_dependencies()));
   AddOrder(graph.Incoming(id), limit, view);
   AddOrder(graph.Outgoing(id), limit, view);
+  for (const std::span<const Call> steps : {graph.StepsInto(id), graph.StepsFrom(id)}) {
+    for (const Call& step : steps) {
+      if (step.declared == nullptr) continue;
+      if (view.declared_count() < limit) *view.add_declared() = DescribeDeclared(graph, step);
+      view.set_declared_count(view.declared_count() + 1);
+    }
+  }
   ServiceSet self(graph.size());
   self[id] = true;
   *view.mutable_unknowns() = FindUnknowns(graph, Touching(graph, self));

@@ -1,8 +1,28 @@
 #include "questions/query/call_path.h"
 
+#include <algorithm>
 #include <deque>
 
 namespace ripplemap::query {
+
+ServiceSet Reach(const Graph& graph, std::span<const ServiceId> starts, Towards towards,
+                 const std::function<bool(const Call&)>& passes) {
+  ServiceSet reached(graph.size());
+  for (const ServiceId id : starts) reached[id] = true;
+  for (std::deque<ServiceId> queue(starts.begin(), starts.end()); !queue.empty(); queue.pop_front()) {
+    const ServiceId id = queue.front();
+    for (const Call& step : towards == Towards::kCallers ? graph.StepsInto(id) : graph.StepsFrom(id)) {
+      if (!reached[step.other] && passes(step)) reached[queue.emplace_back(step.other)] = true;
+    }
+  }
+  return reached;
+}
+
+std::vector<ServiceId> MembersOf(const Graph& graph, const ServiceSet& set) {
+  std::vector<ServiceId> members;
+  std::ranges::copy_if(graph.services(), std::back_inserter(members), [&](ServiceId id) { return set[id]; });
+  return members;
+}
 
 std::vector<ServiceId> ShortestCallPath(const Graph& graph, ServiceId from, ServiceId to, Standing weakest) {
   absl::flat_hash_map<ServiceId, ServiceId> callers = {{from, from}};

@@ -5,6 +5,7 @@
 
 #include "engine/health/call_counts.h"
 #include "questions/query/amounts.h"
+#include "questions/query/declared.h"
 #include "questions/query/headlines.h"
 
 namespace ripplemap::query {
@@ -145,6 +146,7 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
                     return std::ranges::any_of(graph.catalog().ServicesOn(host),
                                                [&](ServiceId id) -> bool { return callers[id]; });
                   }});
+  ListOptionalCalls(spread, limit, answer);
   ListSuspects(graph, suspects, limit, answer);
   WarnOfLookups(CountUnfinished(named), *answer.mutable_unknowns());
   spread.WarnOfDrives(*answer.mutable_unknowns());

@@ -1,6 +1,8 @@
 #include "questions/query/export.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
+#include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
 #include <map>
@@ -8,40 +10,63 @@
 #include <set>
 #include <sstream>
 
+#include "formats/catalog_file/csv.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/printable.h"
 #include "questions/query/backstage.h"
+#include "questions/query/declared.h"
 #include "questions/query/explanation.h"
+#include "questions/query/grouping.h"
 #include "questions/query/seen_calls.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
 namespace {
 
-std::vector<const pb::Edge*> EdgesOf(const Graph& graph, std::span<const std::string> kinds) {
+// One line of an export: an edge, a seen call, or a call that only the catalog tells of.
+struct Exported {
+  std::string from;
+  std::string to;
+  std::string_view kind;
+  const pb::Edge* edge = nullptr;
+  SeenCall seen;
+  const pb::Catalog::DeclaredCall* declared = nullptr;
+
+  pb::Doubt doubt() const { return seen.channel == nullptr ? pb::CONFIRMED : seen.channel->doubt; }
+};
+
+std::vector<Exported> LinesOf(const Graph& graph, std::span<const std::string> kinds) {
   for (const std::string& kind : kinds) {
-    if (kind != "calls" && kind != "drives" && kind != "depends" && kind != "reaches" && kind != "precedes" &&
-        kind != "seen") {
-      throw Error("kind: \"{}\" is not calls, drives, seen, depends, reaches or precedes", kind);
-    }
+    if (std::ranges::count(kExportKinds, kind) == 0)
+      throw Error("kind: \"{}\" is not one of {}", kind, fmt::join(kExportKinds, ", "));
   }
-  std::vector<const pb::Edge*> edges;
+  const auto wants = [&](const std::string& kind) { return std::ranges::count(kinds, kind) > 0; };
+  std::vector<Exported> lines;
   for (const pb::Edge& edge : graph.map().edges()) {
-    if (std::ranges::count(kinds, edge.kind()) > 0) edges.push_back(&edge);
+    if (wants(edge.kind())) lines.push_back({edge.from(), edge.to(), edge.kind(), &edge});
   }
-  return edges;
+  for (const SeenCall& call : wants("seen") ? SeenCallsOf(graph) : std::vector<SeenCall>())
+    lines.push_back({call.Caller(graph), call.Server(graph), "seen", nullptr, call});
+  absl::flat_hash_set<const pb::Catalog::DeclaredCall*> shown;
+  for (Exported& line : lines) {
+    if (line.kind != "precedes")
+      line.declared = FindDeclared(graph, graph.Find(line.from), graph.Find(line.to));
+    if (line.doubt() == pb::CONFIRMED) shown.insert(line.declared);
+  }
+  for (const pb::Catalog::DeclaredCall& call : graph.map().catalog().declared()) {
+    if (wants("declared") && !shown.contains(&call) &&
+        FindDeclared(graph, graph.Find(call.from()), graph.Find(call.to())) == &call)
+      lines.push_back({.from = call.from(), .to = call.to(), .kind = "declared", .declared = &call});
+  }
+  return lines;
 }
 
-std::vector<SeenCall> SeenOf(const Graph& graph, std::span<const std::string> kinds) {
-  return std::ranges::count(kinds, "seen") > 0 ? SeenCallsOf(graph) : std::vector<SeenCall>();
-}
-
-// Their callers and servers that are no service.
-std::set<std::string> OtherNodes(const Graph& graph, std::span<const SeenCall> calls) {
+// The callers and servers that are no service.
+std::set<std::string> OtherNodes(const Graph& graph, std::span<const Exported> lines) {
   std::set<std::string> names;
-  for (const SeenCall& call : calls) {
-    for (std::string name : {call.Caller(graph), call.Server(graph)}) {
-      if (graph.Find(name) == kNoService) names.insert(std::move(name));
+  for (const Exported& line : lines) {
+    for (const std::string* name : {&line.from, &line.to}) {
+      if (graph.Find(*name) == kNoService) names.insert(*name);
     }
   }
   return names;
@@ -64,6 +89,24 @@ std::string DotLabel(std::string_view text) {
 std::string_view DotStyle(const pb::Edge& edge) {
   if (edge.kind() == "calls") return edge.has_waits() && !edge.waits().stale() ? "bold" : "solid";
   return edge.kind() == "reaches" || edge.kind() == "drives" ? "dashed" : "dotted";
+}
+
+std::string DotAttributes(const Exported& line) {
+  std::string text = fmt::format("kind={}", line.kind);
+  if (const pb::Edge* edge = line.edge) {
+    text += fmt::format(
+        ", experiment={}, statistic=\"{:.4g}\", style={}, color={}{}", DotString(edge->experiment()),
+        edge->statistic(), DotStyle(*edge), edge->stale() ? "gray" : "black",
+        edge->has_gain() || edge->has_gain_low() ? ", label=" + DotString(GainText(*edge)) : "");
+  } else if (line.kind == "seen") {
+    text += fmt::format(", doubt={}, style=dashed, color=gray, arrowhead={}", pb::Doubt_Name(line.doubt()),
+                        line.doubt() == pb::DIRECTION ? "none" : "empty");
+  } else {
+    text += ", style=dotted, color=gray, arrowhead=empty";
+  }
+  if (line.declared == nullptr) return text;
+  return text +
+         fmt::format(", optional={}, note={}", line.declared->optional(), DotString(line.declared->note()));
 }
 
 // Declares each attribute when it is first used.
@@ -122,6 +165,66 @@ class GraphMlWriter {
   std::map<std::pair<std::string, std::string>, std::string> keys_;
 };
 
+void SetFigures(const pb::Edge& edge, pugi::xml_node element, GraphMlWriter& writer) {
+  writer.Set(element, "experiment", "string", edge.experiment());
+  writer.Set(element, "statistic", edge.statistic());
+  if (edge.has_grounds()) writer.Set(element, "grounds", "string", edge.grounds());
+  writer.Set(element, "calls_per_request", edge.calls_per_request());
+  writer.Set(element, "calls_per_s", edge.calls_per_s());
+  writer.Set(element, "waits", "boolean", edge.has_waits() ? "true" : "false");
+  writer.Set(element, "waits_stale", "boolean", edge.waits().stale() ? "true" : "false");
+  writer.Set(element, "stale", "boolean", edge.stale() ? "true" : "false");
+  if (edge.has_gain()) writer.Set(element, "gain", edge.gain());
+  if (edge.has_gain_low()) writer.Set(element, "gain_low", edge.gain_low());
+  if (edge.has_gain_high()) writer.Set(element, "gain_high", edge.gain_high());
+}
+
+// A spreadsheet would run "-a" as a formula, and turn "007" or "1e5" into another number.
+std::string AsText(const std::string& text) {
+  double number = 0;
+  const bool would_change =
+      absl::SimpleAtod(text, &number) &&
+      (text[0] == '-' || text[0] == '+' || (std::isfinite(number) && fmt::format("{:.15g}", number) != text));
+  return EscapeOddLetters(would_change ? "'" + text : text);
+}
+
+// `groups` is by service.
+CsvRow CsvRowOf(const Graph& graph, std::span<const std::string> groups, const Exported& line) {
+  const auto [from, to] = std::pair(graph.Find(line.from), graph.Find(line.to));
+  const pb::Edge& edge = line.edge != nullptr ? *line.edge : pb::Edge::default_instance();
+  const auto& declared =
+      line.declared != nullptr ? *line.declared : pb::Catalog::DeclaredCall::default_instance();
+  const auto flag = [](bool set) { return set ? "yes" : "no"; };
+  const auto figure = [](double value) { return value > 0 ? fmt::format("{:.6g}", value) : ""; };
+  const auto time = [](google::protobuf::Timestamp at) {
+    at.clear_nanos();
+    return at.seconds() == 0 ? "" : google::protobuf::util::TimeUtil::ToString(at);
+  };
+  const auto steps = from == kNoService ? std::span<const Call>() : graph.StepsFrom(from);
+  const auto step = std::ranges::find(steps, to, &Call::other);
+  const bool waits = step != steps.end() && step->measured() && line.kind != "precedes";
+  const bool has_ports = to != kNoService && to < graph.catalog().service_count();
+  return {AsText(line.from),
+          AsText(line.to),
+          std::string(line.kind),
+          flag(line.edge != nullptr),
+          waits ? "yes" : "",
+          flag(declared.optional()),
+          AsText(declared.note()),
+          line.doubt() == pb::CONFIRMED ? "" : pb::Doubt_Name(line.doubt()),
+          from == kNoService ? "other" : "service",
+          to == kNoService ? "other" : "service",
+          from == kNoService ? "" : AsText(groups[from]),
+          to == kNoService ? "" : AsText(groups[to]),
+          has_ports ? fmt::to_string(fmt::join(graph.catalog().PortsOf(to), " ")) : "",
+          figure(edge.calls_per_s() + line.seen.calls_per_s),
+          figure(edge.calls_per_request()),
+          flag(edge.stale()),
+          time(edge.first_confirmed()),
+          time(edge.last_confirmed()),
+          AsText(edge.experiment())};
+}
+
 }  // namespace
 
 std::string ToDot(const Graph& graph, std::span<const std::string> kinds) {
@@ -129,22 +232,11 @@ std::string ToDot(const Graph& graph, std::span<const std::string> kinds) {
                                 DotString(Caveats(graph)));
   for (const ServiceId id : graph.services())
     dot += fmt::format("  {} [label={}];\n", DotString(graph.name(id)), DotLabel(graph.name(id)));
-  const std::vector<SeenCall> seen = SeenOf(graph, kinds);
-  for (const std::string& name : OtherNodes(graph, seen))
+  const std::vector<Exported> lines = LinesOf(graph, kinds);
+  for (const std::string& name : OtherNodes(graph, lines))
     dot += fmt::format("  {} [label={}, shape=ellipse];\n", DotString(name), DotLabel(name));
-  for (const pb::Edge* edge : EdgesOf(graph, kinds)) {
-    dot += fmt::format(
-        "  {} -> {} [kind={}, experiment={}, statistic=\"{:.4g}\", style={}, color={}{}];\n",
-        DotString(edge->from()), DotString(edge->to()), edge->kind(), DotString(edge->experiment()),
-        edge->statistic(), DotStyle(*edge), edge->stale() ? "gray" : "black",
-        edge->has_gain() || edge->has_gain_low() ? ", label=" + DotString(GainText(*edge)) : "");
-  }
-  for (const SeenCall& call : seen) {
-    dot += fmt::format("  {} -> {} [kind=seen, doubt={}, style=dashed, color=gray, arrowhead={}];\n",
-                       DotString(call.Caller(graph)), DotString(call.Server(graph)),
-                       pb::Doubt_Name(call.channel->doubt),
-                       call.channel->doubt == pb::DIRECTION ? "none" : "empty");
-  }
+  for (const Exported& line : lines)
+    dot += fmt::format("  {} -> {} [{}];\n", DotString(line.from), DotString(line.to), DotAttributes(line));
   return dot + "}\n";
 }
 
@@ -159,46 +251,49 @@ std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
       writer.Set(node, "label:" + key, "string", value);
     }
   }
-  const std::vector<SeenCall> seen = SeenOf(graph, kinds);
-  for (const std::string& name : OtherNodes(graph, seen))
+  const std::vector<Exported> lines = LinesOf(graph, kinds);
+  for (const std::string& name : OtherNodes(graph, lines))
     writer.Set(writer.AddNode(name), "service", "boolean", "false");
-  for (const pb::Edge* edge : EdgesOf(graph, kinds)) {
-    const pugi::xml_node element = writer.AddEdge(edge->from(), edge->to(), edge->kind());
-    writer.Set(element, "experiment", "string", edge->experiment());
-    writer.Set(element, "statistic", edge->statistic());
-    if (edge->has_grounds()) writer.Set(element, "grounds", "string", edge->grounds());
-    writer.Set(element, "calls_per_request", edge->calls_per_request());
-    writer.Set(element, "calls_per_s", edge->calls_per_s());
-    writer.Set(element, "waits", "boolean", edge->has_waits() ? "true" : "false");
-    writer.Set(element, "waits_stale", "boolean", edge->waits().stale() ? "true" : "false");
-    writer.Set(element, "stale", "boolean", edge->stale() ? "true" : "false");
-    if (edge->has_gain()) writer.Set(element, "gain", edge->gain());
-    if (edge->has_gain_low()) writer.Set(element, "gain_low", edge->gain_low());
-    if (edge->has_gain_high()) writer.Set(element, "gain_high", edge->gain_high());
-  }
-  for (const SeenCall& call : seen) {
-    const pugi::xml_node element = writer.AddEdge(call.Caller(graph), call.Server(graph), "seen");
-    writer.Set(element, "calls_per_s", call.calls_per_s);
-    writer.Set(element, "doubt", "string", pb::Doubt_Name(call.channel->doubt));
+  for (const Exported& line : lines) {
+    const pugi::xml_node element = writer.AddEdge(line.from, line.to, line.kind);
+    if (line.edge != nullptr) SetFigures(*line.edge, element, writer);
+    if (line.kind == "seen") {
+      writer.Set(element, "calls_per_s", line.seen.calls_per_s);
+      writer.Set(element, "doubt", "string", pb::Doubt_Name(line.doubt()));
+    }
+    if (line.declared == nullptr) continue;
+    writer.Set(element, "optional", "boolean", line.declared->optional() ? "true" : "false");
+    writer.Set(element, "note", "string", line.declared->note());
   }
   return writer.Finish();
 }
 
 std::string ToBackstage(const Graph& graph, std::span<const std::string> kinds) {
   std::vector<std::pair<ServiceId, ServiceId>> pairs;
-  for (const pb::Edge* edge : EdgesOf(graph, kinds))
-    pairs.emplace_back(graph.Find(edge->from()), graph.Find(edge->to()));
-  for (const SeenCall& call : SeenOf(graph, kinds)) {
-    const Channel& channel = *call.channel;
-    if (channel.from != kNoService && channel.to != kNoService && channel.doubt == pb::CONFIRMED)
-      pairs.emplace_back(channel.from, channel.to);
+  for (const Exported& line : LinesOf(graph, kinds)) {
+    const auto ends = std::pair(graph.Find(line.from), graph.Find(line.to));
+    if (ends.first != kNoService && ends.second != kNoService && line.doubt() == pb::CONFIRMED)
+      pairs.push_back(ends);
   }
   return BackstageComponents(graph, pairs, Caveats(graph));
+}
+
+std::string ToEdgeCsv(const Graph& graph, std::span<const std::string> kinds) {
+  std::string csv =
+      FormatCsvRow({"from", "to", "kind", "proved", "waits", "optional", "note", "doubt", "from_type",
+                    "to_type", "from_team", "to_team", "to_ports", "calls_per_s", "calls_per_request",
+                    "stale", "first_confirmed", "last_confirmed", "experiment"});
+  const std::string label = UsualLabel(graph);
+  const auto groups =
+      label.empty() ? std::vector<std::string>(graph.size()) : GroupsOf(graph, kLabelPrefix + label);
+  for (const Exported& line : LinesOf(graph, kinds)) csv += FormatCsvRow(CsvRowOf(graph, groups, line));
+  return csv;
 }
 
 Export ExportAs(const std::string& format, const Graph& graph, std::span<const std::string> kinds) {
   if (format == "dot") return {ToDot(graph, kinds), "text/vnd.graphviz"};
   if (format == "graphml") return {ToGraphMl(graph, kinds), "application/graphml+xml"};
+  if (format == "csv") return {ToEdgeCsv(graph, kinds), "text/csv"};
   return {ToBackstage(graph, kinds), "application/yaml"};
 }
 

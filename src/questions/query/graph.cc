@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "engine/catalog/transport.h"
+#include "questions/query/declared.h"
 #include "questions/query/implied_waits.h"
 #include "questions/query/names.h"
 #include "questions/query/observed_catalog.h"
@@ -137,6 +138,7 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
   IndexTraces();
   IndexSteps();
   MarkImpliedWaits();
+  MarkOptionalLeaps();
   SortNames(HasCatalogOf(earlier, *map_) ? earlier : nullptr);
 }
 
@@ -321,6 +323,13 @@ void Graph::MarkImpliedWaits() {
   }
 }
 
+void Graph::MarkOptionalLeaps() {
+  for (const auto& [from, to] : FindOptionalLeaps(*this)) {
+    std::ranges::find(nodes_[from].steps_from, to, &Call::other)->optional = true;
+    std::ranges::find(nodes_[to].steps_into, from, &Call::other)->optional = true;
+  }
+}
+
 void Graph::AddCalls(ServiceId to, std::vector<size_t>& places) {
   std::vector<Call>& callers = nodes_[to].steps_into;
   std::vector<CallRate> rates;
@@ -384,9 +393,12 @@ void Graph::AddLeaps(Node& node, std::vector<size_t>& places) {
     node.steps_into[places[from]].traced = true;
   }
   for (const auto& [caller, declared] : node.declared_callers) {
-    if (places[caller] != kAbsent) continue;
-    places[caller] = node.steps_into.size();
-    node.steps_into.push_back({.other = caller, .standing = Standing::kDeclared, .leap = true});
+    if (places[caller] == kAbsent) {
+      places[caller] = node.steps_into.size();
+      node.steps_into.push_back({.other = caller, .standing = Standing::kDeclared, .leap = true});
+    }
+    node.steps_into[places[caller]].declared = declared;
+    node.steps_into[places[caller]].optional = declared->optional();
   }
 }
 

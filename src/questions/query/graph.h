@@ -65,9 +65,7 @@ struct Call {
   bool optional = false;  // it is declared so, or it is a leap that can only have come through such calls
 
   // Whether it is a leap over calls that may be steps too.
-  bool passes_over() const {
-    return leap && standing != Standing::kDriven && standing != Standing::kDeclared;
-  }
+  bool passes_over() const { return leap && standing != Standing::kDriven && declared == nullptr; }
   bool measured() const { return standing == Standing::kWaits || depends != nullptr; }
   bool waits() const { return measured() || implied || traced; }
 };

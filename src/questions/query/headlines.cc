@@ -95,6 +95,15 @@ void AddSuspects(auto& answer) {
           List(answer.suspects(), answer.suspect_count(), std::identity()), answer);
 }
 
+void AddOptionalCalls(std::string_view title, auto& answer) {
+  const auto describe = [](const pb::Declaration& call) {
+    return fmt::format("{} -> {}{}", call.from(), call.to(),
+                       call.contradiction().empty() ? "" : " (a test disagrees)");
+  };
+  AddLine(title, answer.optional_call_count(),
+          List(answer.optional_calls(), answer.optional_call_count(), describe), answer);
+}
+
 void AddLosses(pb::BlastRadius& answer) {
   const auto describe = [](bool wholly) {
     return [wholly](const pb::BlastRadius::Failed& failed) -> std::string {
@@ -146,7 +155,10 @@ void AddHeadlines(pb::BlastRadius& answer) {
   AddLine("Other clients", answer.other_client_count(),
           List(answer.other_clients(), answer.other_client_count(), DescribeOther), answer);
   AddSuspects(answer);
-  if (hit + answer.suspect_count() + answer.other_client_count() == 0)
+  AddOptionalCalls(answer.has_slow_ms() ? "Declared optional, but the delay passes"
+                                        : "Declared optional, so the failure stops at",
+                   answer);
+  if (hit + answer.suspect_count() + answer.other_client_count() + answer.optional_call_count() == 0)
     answer.add_summary(NoCall("to", answer.unknowns()));
 }
 
@@ -171,6 +183,7 @@ void AddHeadlines(pb::Dependencies& answer) {
           List(answer.outside(), answer.outside_count(), [](const Hit& hit) { return hit.service(); }),
           answer);
   AddSuspects(answer);
+  AddOptionalCalls("Declared optional", answer);
   if (sure + answer.possible_count() + answer.outside_count() + answer.suspect_count() == 0)
     answer.add_summary(NoCall("from", answer.unknowns()));
 }

@@ -23,8 +23,8 @@ struct CallCounts {
   // A `drives` counts as seen, since it proves no call.
   void Add(const Call& step) {
     ++all;
-    proved += step.standing <= Standing::kProved;
-    declared += step.standing == Standing::kDeclared;
+    proved += !step.leap && step.standing <= Standing::kProved;
+    declared += step.leap && step.standing != Standing::kDriven;
     waits += step.measured();
     optional += step.optional;
     calls_per_s += step.calls_per_s.point().value_or(0);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "questions/query/call_path.h"
 #include "questions/query/step_rates.h"
 #include "questions/query/unknowns.h"
 
@@ -43,6 +42,17 @@ Spread::Spread(const Graph& graph, const Origins& origins)
     reached_.push_back(id);
     Extend(id, ties_[id].route);
   }
+  if (!origins.fail && !graph.map().catalog().declared().empty()) FindNeeded();
+}
+
+void Spread::FindNeeded() {
+  std::vector<ServiceId> starts;
+  std::ranges::copy_if(graph_.services(), std::back_inserter(starts),
+                       [this](ServiceId id) { return origins_.shares[id] > 0; });
+  for (const Channel* call : origins_.calls) {
+    if (call->from != kNoService) starts.push_back(call->from);
+  }
+  needed_ = Reach(graph_, starts, origins_.towards, [](const Call& step) { return !step.optional; });
 }
 
 std::span<const Call> Spread::StepsOn(ServiceId id) const {
@@ -60,6 +70,7 @@ void Spread::NoteDirect(ServiceId origin) {
   };
   for (const Call& step : StepsOn(origin)) {
     Tie& tie = ties_[step.other];
+    if (StopsAt(step)) continue;
     if (tie.direct != nullptr && rank(*tie.direct) <= rank(step)) continue;
     tie.direct = &step;
     tie.origin = origin;
@@ -72,7 +83,7 @@ void Spread::NoteDirect(ServiceId origin) {
 void Spread::Extend(ServiceId from, const Route& so_far) {
   for (const Call& step : StepsOn(from)) {
     const Tie& tie = ties_[step.other];
-    if (tie.settled || origins_.shares[step.other] == 1) continue;
+    if (tie.settled || origins_.shares[step.other] == 1 || StopsAt(step)) continue;
     Route route = {.standing = std::max(so_far.standing, StandingOfStep(step)),
                    .stale = so_far.stale || step.stale,
                    .leaps = so_far.leaps + step.leap,
@@ -137,6 +148,7 @@ void Spread::Describe(ServiceId id, pb::BlastRadius::Hit& hit) const {
   hit.set_no_delay_passed(basis == Basis::kNoDelay);
   hit.set_calls_per_s(route.calls_per_s().point().value_or(0));
   hit.set_stale(route.stale);
+  hit.set_optional(!needed_.empty() && !needed_[id]);
   hit.set_entry_point(graph_.IsEntryPoint(id));
   DescribePath(id, route, hit);
   if (basis == Basis::kInferred && tie.direct != nullptr && tie.direct->traced) hit.set_traced(true);

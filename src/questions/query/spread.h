@@ -8,18 +8,18 @@
 #include <vector>
 
 #include "proto/answers.pb.h"
-#include "questions/query/graph.h"
+#include "questions/query/call_path.h"
 
 namespace ripplemap::query {
 
 enum class Basis : uint8_t { kMeasured, kInferred, kPossible, kNoDelay };
-enum class Towards : bool { kCallers, kCallees };
 
 struct Origins {
   std::span<const double> shares;         // for each service, of its instances
   std::span<const Channel* const> calls;  // to servers that are no service; only towards callers
   std::span<const HostId> hosts;          // that fail with all of their programs; only towards callers
   Towards towards = Towards::kCallers;
+  bool fail = false;  // so the search stops at optional calls, which a delay would pass
 };
 
 // Dijkstra's search from the origins. The graph and the origins' lists must outlive it.
@@ -42,6 +42,7 @@ class Spread {
   bool MayWait(ServiceId id) const { return Reached(id) && BasisOf(id) != Basis::kNoDelay; }
   std::span<const Call> StepsOn(ServiceId id) const;
   std::span<const Call> StepsBack(ServiceId id) const;
+  bool StopsAt(const Call& step) const { return origins_.fail && step.optional; }
 
   // These are for a service that was reached.
   Basis BasisOf(ServiceId id) const;
@@ -78,6 +79,7 @@ class Spread {
     bool settled = false;
   };
 
+  void FindNeeded();
   void NoteDirect(ServiceId origin);
   void Extend(ServiceId from, const Route& so_far);
   void Offer(ServiceId id, const Route& route);
@@ -88,6 +90,7 @@ class Spread {
   size_t origin_count_;
   std::vector<Tie> ties_;
   std::vector<ServiceId> reached_;
+  ServiceSet needed_;  // those with a path that has no optional call; empty if all have one
   using Entry = std::pair<Route::Cost, ServiceId>;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue_;
 };

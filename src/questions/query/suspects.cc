@@ -95,7 +95,9 @@ class SuspectPaths::Search {
       FollowLinksFrom(party);
       if (party >= graph_.size()) continue;
       found_.services.push_back(party);
-      for (const Call& step : spread_.StepsOn(party)) Reach(step.other, step.calls_range.high);
+      for (const Call& step : spread_.StepsOn(party)) {
+        if (!spread_.StopsAt(step)) Reach(step.other, step.calls_range.high);
+      }
     }
     return std::move(found_);
   }

@@ -12,7 +12,7 @@ std::string BasisText(const Hit& hit) {
   const std::string basis = hit.basis() == "possible" ? fmt::format("possible ({})", hit.dependence())
                             : hit.traced()            ? "inferred (traced)"
                                                       : hit.basis();
-  return hit.stale() ? basis + ", stale" : basis;
+  return basis + (hit.optional() ? ", declared optional" : "") + (hit.stale() ? ", stale" : "");
 }
 
 // A bound is rounded away from what it holds.

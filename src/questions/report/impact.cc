@@ -53,7 +53,8 @@ Table WholeTable(std::string title, const Hits& hits) {
                   "entry_point",
                   "group",
                   "share_low",
-                  "share_high"}};
+                  "share_high",
+                  "optional"}};
   for (const Hit& hit : hits) {
     table.rows.push_back({hit.service(),
                           hit.dependence(),
@@ -75,7 +76,8 @@ Table WholeTable(std::string title, const Hits& hits) {
                           Flag(hit.entry_point()),
                           hit.group(),
                           Percent(hit.share_range().low()),
-                          Percent(If(hit.share_range().has_high(), hit.share_range().high()))});
+                          Percent(If(hit.share_range().has_high(), hit.share_range().high())),
+                          Flag(hit.optional())});
   }
   return table;
 }
@@ -119,6 +121,14 @@ void AddLegend(const auto& answer, Table& table) {
   explain(true,
           "SHARE is of the caller's requests. GAIN is the ms that they lose for each ms of "
           "delay. ~ is an estimate, the other figures are bounds, and ? is unknown.");
+}
+
+Table OptionalTable(const auto& answer) {
+  Table table = {"Optional calls, as the catalog declares", {"from", "to", "note", "but"}};
+  for (const pb::Declaration& call : answer.optional_calls())
+    table.rows.push_back({call.from(), call.to(), call.note(), call.contradiction()});
+  NoteCut(answer.optional_call_count(), table);
+  return table;
 }
 
 Table TimeTable(const pb::Dependencies& answer) {
@@ -183,6 +193,7 @@ Report DescribeForPeople(const pb::BlastRadius& answer) {
     table.notes.emplace_back(
         "SLOWER is an extrapolation from delays of a few ms. Timeouts, retries and full queues can make it "
         "far worse.");
+  report.tables.push_back(OptionalTable(answer));
   return report;
 }
 
@@ -191,6 +202,7 @@ Report DescribeForPeople(const pb::Dependencies& answer) {
   report.tables = {ShortTable("Services", "service", answer.dependencies(), RowCount(answer)),
                    ShortTable("Outside servers", "server", answer.outside(), answer.outside_count())};
   AddLegend(answer, report.tables[answer.outside().empty() ? 0 : 1]);
+  report.tables.push_back(OptionalTable(answer));
   report.tables.push_back(TimeTable(answer));
   return report;
 }

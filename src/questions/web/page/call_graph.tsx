@@ -1,5 +1,5 @@
 // Services or groups of them, with the calls between them. A thicker line carries more calls a second.
-import { standingOf } from "./calls";
+import { callLegend, standingOf } from "./calls";
 import { Child, h } from "./dom";
 import { clip, count, known, number } from "./format";
 import { Arrow, layers, Vertex } from "./layers";
@@ -35,6 +35,8 @@ function busiest(links: Link[]): Link[] {
   return sorted.filter((call) => isFirst(call, "from") || isFirst(call, "to"));
 }
 
+const isOptional = ({ edges, seen, declared, optional }: Link) => optional === edges + seen + declared;
+
 function describe({ edges, waits, seen, declared, optional, calls_per_s }: Link): string {
   const parts = Object.entries({ proved: edges, "waited for": waits, seen, declared, optional });
   const counts = parts.filter(([, n]) => n > 0).map(([what, n]) => (edges + seen + declared > 1 ? `${number(n)} ${what}` : what));
@@ -54,7 +56,7 @@ export function callGraph(label: string, nodes: Group[], links: Link[], serviceC
       <svg-a href={Math.max(call.from, call.to) < serviceCount && link("why", { from, to })} class={`edge weighed ${standingOf(call)}`}>
         <title>{groupName(from)} → {groupName(to)}: {describe(call)}</title>
         <path d={d} class="target" />
-        <path d={d} stroke-width={1 + 3 * Math.sqrt(call.calls_per_s / most)} marker-end="url(#arrow)" />
+        <path d={d} stroke-width={1 + 3 * Math.sqrt(call.calls_per_s / most)} marker-end="url(#arrow)" marker-start={isOptional(call) && "url(#ring)"} />
       </svg-a>
     );
     return { from: String(call.from), to: String(call.to), draw };
@@ -62,9 +64,10 @@ export function callGraph(label: string, nodes: Group[], links: Link[], serviceC
   const vertices = nodes.flatMap((node, i) => (left.has(i) ? [] : [vertex(node, String(i), i < serviceCount, box)]));
   const notes = [
     "Calls run from left to right, and a thicker line carries more of them. Users come in at the outlined boxes.",
+    lines.some(isOptional) && "A ring marks calls that are declared optional.",
     left.size > 0 && `These are the ${MOST_GROUPS} largest of ${count(nodes.length, "group")}.`,
     lines.length < links.length && "Each box has only its busiest lines.",
     nodes.length > serviceCount && "Click a group to open it.",
   ];
-  return [layers(label, box, vertices, arrows), <p class="more">{notes.filter(Boolean).join(" ")}</p>];
+  return [callLegend(lines.map(standingOf)), layers(label, box, vertices, arrows), <p class="more">{notes.filter(Boolean).join(" ")}</p>];
 }

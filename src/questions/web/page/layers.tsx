@@ -31,6 +31,7 @@ export function layers(label: string, box: Box, vertices: Vertex[], arrows: Arro
   return (
     <svg class="graph" viewBox={`${(width - view) / 2} 0 ${view} ${height}`} aria-label={label}>
       {arrowhead()}
+      <marker id="ring" viewBox="-6 -6 12 12" refX="-5" markerWidth="12" markerHeight="12" markerUnits="userSpaceOnUse" orient="auto"><circle r="4.5" /></marker>
       {lines}
       {vertices.map(({ draw }, i) => draw(graph.node(String(i)).x, graph.node(String(i)).y))}
     </svg>

@@ -9,6 +9,7 @@ export interface Edge extends Gain {
   why_no_gain_high?: string;
 }
 export interface SeenCall { from: string; to: string; calls_per_s: number }
+export interface Declaration { from: string; to: string; optional: boolean; note: string; contradiction: string }
 export interface Gaps {
   notes: string[]; untested_count: number; unresolved_count: number; unexplained_count: number;
   untested: { service: string; reason: string; remedy: string }[];
@@ -55,14 +56,14 @@ export interface Answers {
     service: { name: string; hosts: string[]; labels: Record<string, string> };
     requests_per_s: number; callers: Edge[]; callees: Edge[]; order: Edge[];
     caller_count: number; callee_count: number; order_count: number; ports: number[];
-    dependents: Edge[]; dependencies: Edge[];
+    dependents: Edge[]; dependencies: Edge[]; declared: Declaration[]; declared_count: number;
     seen_callers: SeenCall[]; seen_callees: SeenCall[]; seen_caller_count: number; seen_callee_count: number;
   };
   "blast-radius": Answer & Counts & {
     scope: string; name: string; names: string[]; site: string; slow_ms?: number; summary: string[];
     failed: { service: string; share: number; entry_point: boolean }[]; down_count: number; failed_count: number;
     other_clients: { client: string; owner: string }[]; other_client_count: number;
-    affected: Hit[]; suspects: string[]; suspect_count: number;
+    affected: Hit[]; suspects: string[]; suspect_count: number; optional_calls: Declaration[]; optional_call_count: number;
     by: string; groupings: string[]; groups: (Counts & { name: string; down_count: number; requests_per_s: number; requests_range: Interval; possible_per_s: number; possible_range: Interval })[];
     group_count: number;
   };

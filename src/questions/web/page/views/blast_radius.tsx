@@ -1,4 +1,5 @@
 import { get } from "../api";
+import { declaredCard } from "../declared";
 import { Child, Fragment, h } from "../dom";
 import { count, known, number, rate } from "../format";
 import { hitGraph } from "../hit_graph";
@@ -20,10 +21,12 @@ export function affectedCard(blast: Blast, tools?: Child): HTMLElement {
     total > 0 && <p class="more">{badge(tone)} {number(total)}: {meaning}</p>;
   const doubts = [
     line("suspected", blast.suspect_count, ["traffic of unknown origin may be theirs. ", names(blast.suspects)]),
+    line("optional", blast.optional_call_count, [blast.slow_ms ? "calls that the delay passes. " : "calls at which the failure stops. ",
+      names(blast.optional_calls.map(({ from, to }) => `${from} → ${to}`), String)]),
     line("other", blast.other_client_count, ["clients not known to be services. ", names(others, String)]),
   ];
   const slower: Column<Hit>[] = blast.slow_ms ? [["Slower by", (hit) => hit.words.slower, "number"]] : [];
-  const unknownOnly = blast.affected.length === 0 && blast.suspect_count + blast.other_client_count > 0;
+  const unknownOnly = blast.affected.length === 0 && blast.suspect_count + blast.other_client_count + blast.optional_call_count > 0;
   return card("Blast radius", [tools, csvButton("blast-radius", questionOf(blast))],
     basisLegend(blast), slower.length > 0 && <p class="more">{EXTRAPOLATION}</p>, hitGraph("Blast radius", blast.affected),
     !unknownOnly && table(blast.affected, [
@@ -89,6 +92,7 @@ export const blastRadiusView: Viewer = async (params) => {
       {summaryHeading("Blast radius", blast.name, blast.summary, site)}
       {questionForm(params)}
       {affectedCard(blast)}
+      {declaredCard("Optional calls, as the catalog declares", blast.optional_calls, blast.optional_call_count)}
       <div class="columns">
         {groupCard(blast)}
         {blast.failed_count > 0 && card(blast.slow_ms ? "Slow instances" : "Instances lost", <span class="more">{losses}</span>, lost)}

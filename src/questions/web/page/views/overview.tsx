@@ -1,6 +1,5 @@
 import { get } from "../api";
 import { callGraph, groupName } from "../call_graph";
-import { callLegend } from "../calls";
 import { Child, Fragment, h } from "../dom";
 import { count, number } from "../format";
 import { link, Params, relink } from "../links";
@@ -38,9 +37,10 @@ function pictureCard({ version, by, groupings, groups, links }: Overview): HTMLE
     picker("Group by", options, groupings.indexOf(by)),
     saveButton("DOT", "export", { version, format: "dot" }, "map.dot"),
     saveButton("GraphML", "export", { version, format: "graphml" }, "map.graphml"),
+    saveButton("CSV", "export", { version, format: "csv" }, "edges.csv"),
   ];
   const open = (name: string) => <a href={relink({ by, group: name })}>{groupName(name)}</a>;
-  return card("Who calls whom", tools, callLegend(), callGraph("Calls", groups, links, by === "service" ? groups.length : 0),
+  return card("Who calls whom", tools, callGraph("Calls", groups, links, by === "service" ? groups.length : 0),
     by !== "service" && <p class="more">Groups: {names(groups.map((group) => group.name), open)}</p>);
 }
 
@@ -57,7 +57,7 @@ async function groupView({ version, by, groups, unknowns: gaps }: Overview, { na
         <a href={relink({ group: null })}>Back to all groups</a>,
       ])}
       {card(drawn < group.services.length ? `Its ${drawn} busiest services, and their calls` : "Its services and their calls", tools,
-        callLegend(), callGraph("Calls", nodes, links, drawn))}
+        callGraph("Calls", nodes, links, drawn))}
       {serviceCard("What their loss would hit", ranking, { by, group: name })}
       {unknowns(gaps)}
     </>

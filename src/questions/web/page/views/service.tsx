@@ -1,5 +1,6 @@
 import { get } from "../api";
 import { allCalls, Call, callLegend } from "../calls";
+import { declaredCard } from "../declared";
 import { Fragment, h } from "../dom";
 import { known, number } from "../format";
 import { link } from "../links";
@@ -55,7 +56,8 @@ export const serviceView: Viewer = async (params) => {
     <>
       {introduction(answer)}
       {card("Direct calls", [hint, <a href={link("perimeter", { service: name })}>Perimeter</a>],
-        callLegend(), neighbourhood(answer, callers, callees))}
+        callLegend([...callers, ...callees].map((call) => call.standing)), neighbourhood(answer, callers, callees))}
+      {declaredCard("What the catalog declares", answer.declared, answer.declared_count)}
       {affectedCard(blast, <a href={link("blast-radius", { name, scope: "service" })}>Teams, and what if it is slow</a>)}
       {dependencyCards(dependencies)}
       {health()}
