@@ -2,7 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
-#include "cli/question.h"
+#include "cli/list_options.h"
 #include "formats/mapfile/map_json.h"
 #include "plumbing/base/clock.h"
 #include "questions/query/moment.h"
@@ -11,7 +11,7 @@
 namespace ripplemap {
 namespace {
 
-struct Options : QuestionOptions {
+struct Options : ListOptions {
   std::string before;
   std::string after;
   std::string change;
@@ -21,6 +21,16 @@ bool IsFile(const std::string& side) {
   uint32_t version = 0;
   return !absl::SimpleAtoi(side, &version) &&
          (std::filesystem::exists(side) || side.ends_with(".json") || side.find('/') != std::string::npos);
+}
+
+void Show(const Options& options, const pb::Diff& diff) {
+  report::Report report = report::Describe(diff);
+  const auto& counts = diff.counts();
+  NoteCut(options.change.empty()            ? diff.change_count()
+          : counts.contains(options.change) ? counts.at(options.change)
+                                            : 0,
+          report.tables[0]);
+  options.Print(diff, report);
 }
 
 // Returns false if the later side is the empty map. It names that side's version, since the newest would have
@@ -34,8 +44,9 @@ bool AskCluster(Options options) {
     if (newest.versions_size() > 0) options.version = newest.versions(0).version();
   }
   if (options.version == kNewestVersion) return false;
-  options.Print(options.Ask<pb::Diff>(
-      "diff", {{"since", options.before}, {"change", options.change}, LimitOf(query::kNoLimit)}));
+  Show(options,
+       options.Ask<pb::Diff>(
+           "diff", {{"since", options.before}, {"change", options.change}, LimitOf(options.limit())}));
   return true;
 }
 
@@ -55,7 +66,7 @@ void RunDiff(const Options& options) {
   const query::Graph after(load(options.after));
   // A map that was never published has no number.
   if (before.map().version() != kNewestVersion) query::RequireOneMapEach(before.map(), after.map());
-  options.Print(query::FindDiff(before, after, query::kNoLimit, options.change));
+  Show(options, query::FindDiff(before, after, options.limit(), options.change));
 }
 
 }  // namespace
@@ -71,6 +82,7 @@ void AddDiffCommand(CLI::App& app) {
       ->required();
   command->add_option("after", options->after, "Another (default: the newest)");
   command->add_option("--change", options->change, "List only this sort of change, such as added or seen");
+  options->rows_on_a_screen = 20;
   options->AddOptions(*command);
   command->callback([options] { RunDiff(*options); });
 }

@@ -13,21 +13,18 @@ inline void AddReverseDnsOption(CLI::App& command, std::string& resolver) {
 }
 
 struct ListOptions : QuestionOptions {
-  static constexpr size_t kRowsOnAScreen = 10;
-
   void AddOptions(CLI::App& command) {
     QuestionOptions::AddOptions(command);
     command
         .add_option("--limit", rows,
-                    fmt::format("The most rows (default: {} in a table, and else all)", kRowsOnAScreen))
+                    fmt::format("The most rows (default: {} in a table, and else all)", rows_on_a_screen))
         ->check(CLI::Range(1, INT32_MAX).description(""))
         ->excludes("--all");
   }
 
-  size_t limit() const { return rows > 0 ? rows : brief() ? kRowsOnAScreen : query::kNoLimit; }
+  size_t limit() const { return rows > 0 ? rows : brief() ? rows_on_a_screen : query::kNoLimit; }
 
   void Show(const auto& answer, report::Report report) const {
-    if (brief()) report = Briefly(std::move(report), report::Briefly(answer.unknowns()));
     if constexpr (requires { report::AddWholeLists(answer, report); }) {
       if (all && format == "table") report::AddWholeLists(answer, report);
     }
@@ -37,6 +34,7 @@ struct ListOptions : QuestionOptions {
     Show(answer, format == "table" ? report::DescribeForPeople(answer) : report::Describe(answer));
   }
 
+  size_t rows_on_a_screen = 10;
   uint32_t rows = 0;
 };
 

@@ -32,6 +32,23 @@ traffic::Traffic ReadCollectors(const pb::Config& config, Micros last, bool need
   return traffic;
 }
 
+// One line, after any warnings.
+std::vector<std::string> UnknownsInBrief(const google::protobuf::Message& answer,
+                                         const report::Report& report) {
+  std::vector<std::string> lines;
+  const google::protobuf::FieldDescriptor* field = answer.GetDescriptor()->FindFieldByName("unknowns");
+  if (field != nullptr && field->message_type() == pb::Unknowns::descriptor()) {
+    const auto& unknowns =
+        dynamic_cast<const pb::Unknowns&>(answer.GetReflection()->GetMessage(answer, field));
+    lines.assign(unknowns.warnings().begin(), unknowns.warnings().end());
+    lines.push_back(unknowns.summary());
+  } else if (!report.unknowns.empty()) {
+    lines.push_back(report.unknowns.front());
+  }
+  if (report.unknowns.size() > lines.size()) lines.back() += " --all says more.";
+  return lines;
+}
+
 }  // namespace
 
 std::shared_ptr<const pb::Map> KeepUntilExit(std::shared_ptr<const pb::Map> map) {
@@ -118,15 +135,16 @@ void QuestionOptions::Ask(const std::string& name, api::Query query,
 }
 
 void QuestionOptions::Print(const google::protobuf::Message& answer, const report::Report& report) const {
+  const std::vector<std::string> unknowns = all ? report.unknowns : UnknownsInBrief(answer, report);
   if (format == "json") {
     std::cout << ToJson(answer) << '\n';
   } else if (format == "csv") {
     std::cout << report::ToCsv(report);
-    for (const auto* lines : {&report.summary, &report.unknowns}) {
+    for (const auto* lines : {&report.summary, &unknowns}) {
       for (const std::string& line : *lines) std::cerr << Printable(line) << '\n';
     }
   } else {
-    std::cout << report::ToText(report);
+    std::cout << ToText(all ? report : Briefly(report, unknowns));
   }
 }
 

@@ -83,6 +83,18 @@ class CommandsTest(CommandCase):
         self.assertGreater(len(everything.splitlines()), 300)
         self.assertIn("extrapolation", everything)
 
+    def test_an_answer_has_one_line_of_what_is_unknown_and_keeps_the_rest_for_all(self) -> None:
+        same = self.run_command("diff", "7", "7", SHOP).stdout.splitlines()
+        self.assertRegex(same[0], "^No call changed from version 7")
+        self.assertEqual(len(same), 3)
+        for question in ("diff 0", "critical", "blast-radius ledger", "dependencies web", "outside", "perimeter"):
+            brief = self.run_command(*question.split(), SHOP).stdout
+            self.assertRegex(brief, r"\n\nNot known: .*rare calls.* --all says more.\n$")
+            whole = self.run_command(*question.split(), SHOP, "--all").stdout
+            for note in self.ask(*question.split(), SHOP)["unknowns"]["notes"]:
+                self.assertIn(note, whole)
+                self.assertNotIn(note, brief)
+
     def test_outside_servers_are_looked_up_only_on_request(self) -> None:
         names = {"192.0.2.1": "a.bank.example", "2001:db8::1": "B.Bank.example"}
         calls = [{"from": "orders", "server_address": at, "port": 443} for at in [*names, "192.0.2.3"]]

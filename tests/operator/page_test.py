@@ -104,7 +104,7 @@ class ChainsTest(SavedMapCase):
         rows = [row.text for row in self.page.find_all("tbody tr") if "→" in row.text and "%" in row.text]
         self.assertRegex(rows[0], r"(?s)orders.*measured\s+20\s+40%")
         self.assertRegex(rows[1], r"(?s)web.*inferred\s+20\s+20%")
-        self.assertRegex(self.page.text(), r"possible \(calls\), stale\s+up to 20\s+~40%, up to 100%")
+        self.assertRegex(self.page.text(), r"possible, stale\s+up to 20\s+~40%, up to 100%")
         self.assertRegex(self.page.text(), r"(?s)doesn't know of the blast radius.*who has a fallback")
         self.page.open("/blast-radius?name=west")
         self.assertIn("2 services wholly down, and 1 with some instances lost", self.page.text())
@@ -135,7 +135,7 @@ class ChainsTest(SavedMapCase):
         lines = [" ".join(line.split()) for line in printed.splitlines()]
         self.page.open("/blast-radius?name=auth&slow=50ms")
         rows = [row.find_elements("css selector", "td") for row in self.page.find_all("tbody tr")]
-        shown = [" ".join(cell.text for cell in cells[1:6]) for cells in rows if "→" in cells[-1].text]
+        shown = [" ".join(cell.text for cell in [*cells[1:4], cells[5]]) for cells in rows if "→" in cells[-1].text]
         self.assertEqual(len(shown), 4)
         for cells, line in zip(shown, (line for line in lines if " -> " in line), strict=True):
             self.assertIn(cells, line)

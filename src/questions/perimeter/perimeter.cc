@@ -173,9 +173,10 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   query::Relevance relevance = query::Touching(graph, inside_);
   relevance.untested = query::Relevance().untested;
   *summary_.mutable_unknowns() = FindUnknowns(graph, relevance);
-  summary_.mutable_unknowns()->add_notes(
-      "A client with no edge and no recorded connection in the day before this version, such as a weekly "
-      "job, is blocked unless the reviewed list has it.");
+  query::Warn(
+      "A client that has not called for a day, such as a weekly job, is blocked unless the reviewed list has "
+      "it.",
+      *summary_.mutable_unknowns());
   AddWarnings();
 }
 

@@ -99,7 +99,7 @@ void AddDryRun(const Perimeter& perimeter, const Question& question,
                     *answer.mutable_dry_run());
   }
   for (const std::string& warning : WarnOfOpenContainers(perimeter, traffic)) answer.add_warnings(warning);
-  for (const std::string& gap : traffic.gaps) answer.mutable_unknowns()->add_notes(gap);
+  for (const std::string& gap : traffic.gaps) query::Warn(gap, *answer.mutable_unknowns());
 }
 
 Written Write(const query::Graph& graph, const Question& question, const std::string& format) {

@@ -134,9 +134,9 @@ class Writer {
     NoteUndirected(unknowns);
     ListSuspects(graph_, suspects_, limit_, answer_);
     spread_.WarnOfDrives(unknowns);
-    unknowns.add_notes(kFallbackCaveat);
+    if (!answer_.has_slow_ms()) NoteFallbacks(unknowns);
     if (answer_.failed_count() > answer_.down_count())
-      Warn("Shares assume that callers spread evenly over instances and don't retry.", unknowns);
+      unknowns.add_notes("Shares assume that callers spread evenly over instances and don't retry.");
     WarnOfLookups(failure_.unfinished_lookups, unknowns);
     const auto is_machines = [](const Failure::Subject& subject) {
       return subject.type == NameType::kHost || subject.type == NameType::kSite;

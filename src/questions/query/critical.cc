@@ -193,7 +193,7 @@ pb::Ranking RankByLoss(const Graph& graph, const RankingQuestion& question) {
   answer.mutable_unknowns()->add_notes(
       "Calls whose caller is in doubt don't count here, nor do those to ports that no service lists. "
       "`ripplemap blast-radius` has them.");
-  answer.mutable_unknowns()->add_notes(kFallbackCaveat);
+  NoteFallbacks(*answer.mutable_unknowns());
   return answer;
 }
 

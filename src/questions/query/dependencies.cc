@@ -150,7 +150,7 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
   ListSuspects(graph, suspects, limit, answer);
   WarnOfLookups(CountUnfinished(named), *answer.mutable_unknowns());
   spread.WarnOfDrives(*answer.mutable_unknowns());
-  answer.mutable_unknowns()->add_notes(kFallbackCaveat);
+  NoteFallbacks(*answer.mutable_unknowns());
   AddHeadlines(answer);
   return answer;
 }

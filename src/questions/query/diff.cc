@@ -8,6 +8,7 @@
 
 #include "plumbing/base/error.h"
 #include "questions/query/explanation.h"
+#include "questions/query/headlines.h"
 #include "questions/query/outside.h"
 #include "questions/query/seen_calls.h"
 
@@ -213,10 +214,11 @@ pb::Diff FindDiff(const Graph& before, const Graph& after, size_t limit, const s
   for (const Change& change : differ.Finish()) {
     if (pb::Diff::Change* entry = list(kTypeNames[change.type])) Describe(change, *entry);
   }
-  AddSeenCalls(after, before, "seen", "recorded, and not proved", list);
-  AddSeenCalls(before, after, "unseen", "no longer listed", list);
+  AddSeenCalls(after, before, "seen", "newly recorded, and not yet proved", list);
+  AddSeenCalls(before, after, "unseen", "no longer recorded", list);
   *diff.mutable_unknowns() = FindUnknowns(after, {});
   diff.mutable_unknowns()->add_notes("An added edge is newly proved; the call itself may be older.");
+  AddHeadlines(diff);
   return diff;
 }
 

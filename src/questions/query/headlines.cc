@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 
+#include "questions/query/moment.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
@@ -69,7 +71,7 @@ std::string DescribeEntryPoint(const Hit& hit) {
 std::string NoCall(std::string_view direction, const pb::Unknowns& unknowns) {
   if (unknowns.unexplained_count() > 0) {
     return fmt::format("No call {} it is known, but {} may be one.", direction,
-                       Count(unknowns.unexplained_count(), "unexplained flow"));
+                       Count(unknowns.unexplained_count(), "unproved flow"));
   }
   if (unknowns.silent_host_count() > 0)
     return fmt::format("No call {} it is known, but {} could hide one.", direction, SilentHosts(unknowns));
@@ -91,7 +93,7 @@ void AddLine(std::string_view title, size_t count, const std::string& text, auto
 }
 
 void AddSuspects(auto& answer) {
-  AddLine("Suspects, of calls in doubt", answer.suspect_count(),
+  AddLine("Perhaps also, by calls in doubt", answer.suspect_count(),
           List(answer.suspects(), answer.suspect_count(), std::identity()), answer);
 }
 
@@ -112,6 +114,7 @@ void AddLosses(pb::BlastRadius& answer) {
     };
   };
   const uint32_t partly = answer.failed_count() - answer.down_count();
+  if (answer.scope() == "service") return;  // the question names them
   AddLine(answer.has_slow_ms() ? "Slowed" : "Wholly down", answer.down_count(),
           List(answer.failed(), answer.down_count(), describe(true)), answer);
   AddLine(answer.has_slow_ms() ? "Some instances slowed" : "Some instances lost", partly,
@@ -167,9 +170,7 @@ void AddHeadlines(pb::Dependencies& answer) {
   const uint32_t sure = answer.measured_count() + answer.inferred_count();
   AddLine("Services", sure + answer.possible_count(), Counts(answer), answer);
   const auto describe = [](const Hit& hit) -> std::string {
-    if (hit.basis() == "possible") return "";
-    if (!hit.has_estimated_gain()) return hit.service();
-    return fmt::format("{} (gain ~{})", hit.service(), Rough(hit.estimated_gain()));
+    return hit.basis() == "possible" ? "" : hit.service();
   };
   AddLine("It waits most often for", sure, List(answer.dependencies(), sure, describe), answer);
   const auto describe_time = [](const pb::Dependencies::Time& time) {
@@ -186,6 +187,24 @@ void AddHeadlines(pb::Dependencies& answer) {
   AddOptionalCalls("Declared optional", answer);
   if (sure + answer.possible_count() + answer.outside_count() + answer.suspect_count() == 0)
     answer.add_summary(NoCall("from", answer.unknowns()));
+}
+
+void AddHeadlines(pb::Diff& answer) {
+  const auto version = [](uint32_t number, const google::protobuf::Timestamp& at) {
+    return at.seconds() == 0 ? std::to_string(number) : fmt::format("{} ({})", number, TimeText(at));
+  };
+  std::vector<std::string> counts;
+  for (const auto& [change, count] :
+       std::map<std::string, uint32_t>(answer.counts().begin(), answer.counts().end()))
+    counts.push_back(fmt::format("{} {}", count, change));
+  answer.add_summary(fmt::format("{} from version {} to {}{}{}.",
+                                 counts.empty() ? "No call changed" : Count(answer.change_count(), "change"),
+                                 version(answer.from_version(), answer.from_published()),
+                                 version(answer.to_version(), answer.to_published()),
+                                 counts.empty() ? "" : ": ", fmt::join(counts, ", ")));
+  for (const auto& [title, names] : {std::pair("New services", &answer.services_added()),
+                                     std::pair("Services gone", &answer.services_removed())})
+    AddLine(title, names->size(), List(*names, names->size(), std::identity()), answer);
 }
 
 }  // namespace ripplemap::query

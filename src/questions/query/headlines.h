@@ -8,13 +8,10 @@
 
 namespace ripplemap::query {
 
-inline constexpr char kFallbackCaveat[] =
-    "A delay shows who waits, not who has a fallback: a service that waits may survive, and one that is not "
-    "shown to wait may still fail.";
-
 // They are written from the rest of the answer.
 void AddHeadlines(pb::BlastRadius& answer);
 void AddHeadlines(pb::Dependencies& answer);
+void AddHeadlines(pb::Diff& answer);
 
 // "a, b and 7 more". `names` may be only the first of `total`.
 std::string FirstOf(std::span<const std::string> names, size_t total, size_t shown);

@@ -37,6 +37,18 @@ uint32_t Select(const google::protobuf::RepeatedPtrField<Entry>& entries, const 
   return ranked.size();
 }
 
+constexpr std::string_view kSummaryLead = "Not known: ";
+
+std::string Summarize(const pb::Unknowns& unknowns) {
+  std::vector<std::string> parts = {"rare calls"};
+  if (unknowns.silent_host_count() > 0) parts.push_back("calls on " + SilentHosts(unknowns));
+  if (unknowns.untested_count() > 0)
+    parts.push_back("calls by " + Count(unknowns.untested_count(), "untested service"));
+  if (const size_t unproved = unknowns.unexplained_count() + unknowns.unresolved_count(); unproved > 0)
+    parts.push_back(Count(unproved, "unproved flow"));
+  return fmt::format("{}{}.", kSummaryLead, fmt::join(parts, "; "));
+}
+
 void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
   const auto note = [&](size_t count, std::string_view noun, std::string_view consequence) {
     if (count > 0) unknowns.add_notes(fmt::format("{}: {}.", Count(count, noun), consequence));
@@ -44,8 +56,8 @@ void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
   note(unknowns.untested_count(), "untested service", "calls from there may be missing");
   note(unknowns.unresolved_count(), "unresolved call",
        "holds delay it, but another program on the host may be the caller");
-  note(unknowns.unexplained_count(), "unexplained flow",
-       "traffic that is seen, but that no proved call accounts for");
+  note(unknowns.unexplained_count(), "unproved flow",
+       "traffic that is recorded, but that no test has tied to a caller");
   if (unknowns.silent_host_count() > 0)
     unknowns.add_notes(SilentHosts(unknowns) +
                        ": no complete records come from there, so any call may be missing.");
@@ -74,7 +86,8 @@ void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
   if (graph.catalog().service_count() == 0) {
     unknowns.add_notes("This map has no catalog, so hosts, sites and labels are unknown.");
   }
-  unknowns.add_notes("A missing edge proves nothing: rare calls take time to see, and longer to prove.");
+  unknowns.add_notes(
+      "A call that is missing here may still exist: rare calls take time to see, and longer to prove.");
 }
 
 }  // namespace
@@ -115,12 +128,21 @@ pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t
     unknowns.set_silent_host_count(unknowns.silent_host_count() + 1);
   }
   AddNotes(graph, unknowns);
+  unknowns.set_summary(Summarize(unknowns));
   return unknowns;
 }
 
 void Warn(const std::string& text, pb::Unknowns& unknowns) {
   unknowns.add_notes(text);
   unknowns.add_warnings(text);
+}
+
+void NoteFallbacks(pb::Unknowns& unknowns) {
+  unknowns.add_notes(
+      "A delay shows who waits, not who has a fallback: a service that waits may survive, and one that is "
+      "not "
+      "shown to wait may still fail.");
+  unknowns.mutable_summary()->insert(kSummaryLead.size(), "who has a fallback; ");
 }
 
 std::string SilentHosts(const pb::Unknowns& unknowns) {

@@ -33,6 +33,8 @@ pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t
 
 // Adds a note that even a brief answer shows.
 void Warn(const std::string& text, pb::Unknowns& unknowns);
+// For an answer about failures. `unknowns` must be from FindUnknowns.
+void NoteFallbacks(pb::Unknowns& unknowns);
 // "2 silent hosts (a, b)".
 std::string SilentHosts(const pb::Unknowns& unknowns);
 

@@ -9,9 +9,8 @@ using Hit = pb::BlastRadius::Hit;
 
 std::string BasisText(const Hit& hit) {
   if (hit.no_delay_passed()) return "no delay passed";
-  const std::string basis = hit.basis() == "possible" ? fmt::format("possible ({})", hit.dependence())
-                            : hit.traced()            ? "inferred (traced)"
-                                                      : hit.basis();
+  const bool only_declared = hit.dependence() == "declared" && !hit.optional();
+  const std::string basis = only_declared ? hit.basis() + ", declared" : hit.basis();
   return basis + (hit.optional() ? ", declared optional" : "") + (hit.stale() ? ", stale" : "");
 }
 

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "questions/query/moment.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::report {
@@ -127,15 +126,14 @@ std::vector<std::string> Lines(const pb::Unknowns& unknowns) {
   std::vector<std::string> lines(unknowns.notes().begin(), unknowns.notes().end());
   const auto examples = [&](const auto& entries, const auto& describe) {
     for (int i = 0; i < std::min(entries.size(), kExamplesShown); ++i) {
-      lines.push_back(fmt::format("- {}. To settle it: {}", describe(entries[i]), entries[i].remedy()));
+      lines.push_back(fmt::format("- {}: {}", describe(entries[i]), entries[i].remedy()));
     }
   };
   examples(unknowns.untested(), [](const auto& e) { return fmt::format("{} is untested", e.service()); });
   examples(unknowns.unresolved(),
            [](const auto& e) { return fmt::format("{} -> {} is unresolved", e.from(), e.to()); });
   examples(unknowns.unexplained(), [](const auto& e) {
-    return fmt::format("{} -> {} is seen, but not proved ({})", query::CallerOf(e), query::ServerOf(e),
-                       e.transport());
+    return fmt::format("{} -> {} ({}) is not proved", query::CallerOf(e), query::ServerOf(e), e.transport());
   });
   if (std::max({unknowns.untested_count(), unknowns.unresolved_count(), unknowns.unexplained_count()}) >
       kExamplesShown)
@@ -178,22 +176,10 @@ Report Describe(const pb::Why& answer) {
 }
 
 Report Describe(const pb::Diff& answer) {
-  Report report = {.unknowns = Lines(answer.unknowns())};
-  std::vector<std::string> counts;
-  for (const auto& [change, count] : answer.counts()) counts.push_back(fmt::format("{} {}", change, count));
-  std::ranges::sort(counts);
-  report.summary = {fmt::format("From version {} to {}: {}.", answer.from_version(), answer.to_version(),
-                                Count(answer.change_count(), "change"))};
-  if (answer.has_from_published() && answer.has_to_published())
-    report.summary.push_back(fmt::format("They were published at {} and {}.",
-                                         query::TimeText(answer.from_published()),
-                                         query::TimeText(answer.to_published())));
-  if (counts.size() > 1) report.summary.push_back(fmt::format("By sort: {}.", fmt::join(counts, ", ")));
-  if (answer.services_added_size() > 0)
-    report.summary.push_back("New services: " + Names(answer.services_added()).text);
-  if (answer.services_removed_size() > 0)
-    report.summary.push_back("Services gone: " + Names(answer.services_removed()).text);
-  Table table = {"Changes", {"change", "from", "to", "kind", "statistic", "experiment", "detail"}};
+  Report report = Frame(answer);
+  Table table = {.title = "Changes",
+                 .columns = {"change", "from", "to", "kind", "statistic", "experiment", "detail"},
+                 .detail_columns = {"statistic", "experiment"}};
   for (const auto& c : answer.changes()) {
     table.rows.push_back(
         {c.change(), c.from(), c.to(), c.kind(), Number(c.statistic()), c.experiment(), c.detail()});
@@ -241,6 +227,7 @@ Report Describe(const pb::Perimeter& answer) {
                     Names(answer.neighbours()).text));
   }
   Table crossing = {"Crossing", {"direction", "from", "to", "calls_per_request", "stale", "experiment"}};
+  crossing.detail_columns = {"experiment"};
   for (const auto& entry : answer.crossing()) {
     const pb::Edge& edge = entry.edge();
     crossing.rows.push_back({entry.direction(), edge.from(), edge.to(), Positive(edge.calls_per_request()),

@@ -16,6 +16,12 @@ using Hits = google::protobuf::RepeatedPtrField<Hit>;
 
 constexpr size_t kNamesInACell = 3;
 constexpr int kLongestPathShown = 4;
+constexpr std::pair<std::string_view, std::string_view> kMeanings[] = {
+    {"measured", "Measured: a test showed the wait."},
+    {"inferred", "Inferred: other evidence implies it."},
+    {"possible", "Possible: calls lead there."},
+    {"no delay passed",
+     "No delay passed: it answers without waiting, though a long outage can fill a queue."}};
 
 uint32_t RowCount(const auto& answer) {
   return answer.measured_count() + answer.inferred_count() + answer.possible_count();
@@ -90,12 +96,16 @@ Cell RateCell(double estimate, const pb::Interval& stored) {
 }
 
 Table ShortTable(std::string title, std::string subject, const Hits& hits, size_t total, bool slow = false) {
-  Table table = {std::move(title), {std::move(subject), "basis", "requests/s", "share", "gain", "path"}};
+  Table table = {
+      .title = std::move(title),
+      .columns = {std::move(subject), "basis", "weakest step", "requests/s", "share", "gain", "path"},
+      .detail_columns = {"weakest step", "gain"}};
   if (slow) table.columns.insert(table.columns.end() - 1, "slower");
   for (const Hit& hit : hits) {
     const Hit::Words& words = hit.words();
-    std::vector<Cell> row = {hit.service(), words.basis(), words.requests_per_s(), words.share(),
-                             words.gain()};
+    std::vector<Cell> row = {
+        hit.service(),          words.basis(), hit.traced() ? "traced" : hit.dependence(),
+        words.requests_per_s(), words.share(), words.gain()};
     if (slow) row.emplace_back(words.slower());
     row.push_back(Path(hit));
     table.rows.push_back(std::move(row));
@@ -104,23 +114,20 @@ Table ShortTable(std::string title, std::string subject, const Hits& hits, size_
   return table;
 }
 
-void AddLegend(const auto& answer, Table& table) {
-  const auto explain = [&](bool needed, const char* text) {
-    if (needed) table.notes.emplace_back(text);
-  };
-  table.notes.emplace_back();
-  explain(answer.measured_count() + answer.inferred_count() > 0,
-          "measured: an experiment showed the wait. inferred: it follows from other measured waits, or the "
-          "kernels traced it. That is no claim.");
-  explain(answer.possible_count() > answer.no_delay_count(),
-          "possible: calls lead there, and no test has settled it. Its estimates assume that every call is "
-          "waited for.");
-  explain(answer.no_delay_count() > 0,
-          "no delay passed: the answers leave before those calls end. Later requests can still queue behind "
-          "them.");
-  explain(true,
-          "SHARE is of the caller's requests. GAIN is the ms that they lose for each ms of "
-          "delay. ~ is an estimate, the other figures are bounds, and ? is unknown.");
+// A brief answer explains only the words that its rows have.
+void AddLegend(const Hits& hits, Table& table) {
+  std::vector<std::string_view> meanings;
+  for (const auto& [basis, meaning] : kMeanings) {
+    const auto has = [wanted = basis](const Hit& hit) { return hit.words().basis().starts_with(wanted); };
+    if (std::ranges::any_of(hits, has)) meanings.push_back(meaning);
+  }
+  meanings.emplace_back("~ marks an estimate.");
+  table.notes.push_back(fmt::to_string(fmt::join(meanings, " ")));
+  table.detail_notes = {
+      "SHARE is of the caller's requests. GAIN is the ms that they lose for each ms of delay. Figures "
+      "without ~ "
+      "are bounds, and ? is unknown.",
+      "An inferred row is no claim. A possible row's estimates assume that every call is waited for."};
 }
 
 Table OptionalTable(const auto& answer) {
@@ -136,7 +143,7 @@ Table TimeTable(const pb::Dependencies& answer) {
   for (const auto& time : answer.times())
     table.rows.push_back({time.service(), Number(time.calls_per_request()), Number(time.call_ms()),
                           Number(time.ms_per_request())});
-  table.notes = {
+  table.detail_notes = {
       "These are means. Calls that overlap, or that nobody waits for, add up to more than the request's own "
       "time."};
   return table;
@@ -188,11 +195,10 @@ Report DescribeForPeople(const pb::BlastRadius& answer) {
   Report report = Frame(answer);
   Table& table = report.tables.emplace_back(ShortTable(
       "Affected, by requests hit", "service", answer.affected(), RowCount(answer), answer.has_slow_ms()));
-  AddLegend(answer, table);
+  AddLegend(answer.affected(), table);
   if (answer.has_slow_ms())
     table.notes.emplace_back(
-        "SLOWER is an extrapolation from delays of a few ms. Timeouts, retries and full queues can make it "
-        "far worse.");
+        "SLOWER is an extrapolation from a few ms. Timeouts, retries and queues can make it far worse.");
   report.tables.push_back(OptionalTable(answer));
   return report;
 }
@@ -201,7 +207,7 @@ Report DescribeForPeople(const pb::Dependencies& answer) {
   Report report = Frame(answer);
   report.tables = {ShortTable("Services", "service", answer.dependencies(), RowCount(answer)),
                    ShortTable("Outside servers", "server", answer.outside(), answer.outside_count())};
-  AddLegend(answer, report.tables[answer.outside().empty() ? 0 : 1]);
+  AddLegend(answer.dependencies(), report.tables[answer.dependencies().empty() ? 1 : 0]);
   report.tables.push_back(OptionalTable(answer));
   report.tables.push_back(TimeTable(answer));
   return report;
@@ -217,9 +223,12 @@ Report Describe(const pb::OutsideServers& answer) {
                           Some(group.other_clients(), group.other_client_count()),
                           Some(group.dns_names(), group.dns_names_size())});
   }
+  table.detail_columns = {"named_by"};
+  if (std::ranges::all_of(answer.groups(), [](const auto& group) { return group.dns_names().empty(); }))
+    table.detail_columns.emplace_back("dns_names");
   NoteCut(answer.group_count(), table);
-  return {{fmt::format("Map version {} has calls to {} of servers outside the catalog.", answer.version(),
-                       query::Count(answer.group_count(), "group"))},
+  return {{fmt::format("The estate calls {} of servers outside the catalog (map version {}).",
+                       query::Count(answer.group_count(), "group"), answer.version())},
           {std::move(table)},
           Lines(answer.unknowns())};
 }
@@ -232,29 +241,12 @@ void AddWholeLists(const pb::BlastRadius& answer, Report& report) {
   Table others = {"Other clients", {"client", "program", "to", "requests_per_s"}};
   for (const auto& other : answer.other_clients())
     others.rows.push_back({other.client(), other.owner(), other.to(), Positive(other.requests_per_s())});
-  Table suspects = {"Suspects", {"service"}};
+  Table suspects = {"Perhaps hit, by calls in doubt", {"service"}};
   for (const std::string& name : answer.suspects()) suspects.rows.push_back({name});
   report.tables.insert(
       report.tables.end(),
       {failed, ShortTable("Entry points hit", "service", answer.entry_points(), 0, answer.has_slow_ms()),
        others, suspects});
-}
-
-std::vector<std::string> Briefly(const pb::Unknowns& unknowns) {
-  std::vector<std::string> gaps;
-  const auto add = [&](uint32_t count, std::string_view noun) {
-    if (count > 0) gaps.push_back(query::Count(count, noun));
-  };
-  add(unknowns.untested_count(), "untested service");
-  add(unknowns.unresolved_count(), "unresolved call");
-  add(unknowns.unexplained_count(), "unexplained flow");
-  if (unknowns.silent_host_count() > 0) gaps.push_back(query::SilentHosts(unknowns));
-  std::vector<std::string> lines = {
-      "Rare calls may be missing, and a service that waits may have a fallback."};
-  lines.insert(lines.end(), unknowns.warnings().begin(), unknowns.warnings().end());
-  if (!gaps.empty())
-    lines.push_back(fmt::format("{} may bear on this. --all says more.", fmt::join(gaps, ", ")));
-  return lines;
 }
 
 }  // namespace ripplemap::report

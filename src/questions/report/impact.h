@@ -20,7 +20,4 @@ Report DescribeForPeople(const pb::Dependencies& answer);
 // Adds a table for each list of which the first lines may have only a part.
 void AddWholeLists(const pb::BlastRadius& answer, Report& report);
 
-// A few lines in the place of a report's unknowns.
-std::vector<std::string> Briefly(const pb::Unknowns& unknowns);
-
 }  // namespace ripplemap::report

@@ -36,7 +36,9 @@ std::string TableText(const Table& table) {
     for (size_t i = 0; i + 1 < line.size(); ++i) text += fmt::format("  {:<{}}", line[i], widths[i]);
     text += fmt::format("  {}\n", line.back());
   }
-  for (const std::string& note : table.notes) text += note.empty() ? "\n" : fmt::format("  {}\n", note);
+  for (const auto* notes : {&table.notes, &table.detail_notes}) {
+    for (const std::string& note : *notes) text += note.empty() ? "\n" : fmt::format("  {}\n", note);
+  }
   return text;
 }
 
@@ -62,7 +64,16 @@ void NoteCut(size_t total, Table& table) {
 
 Report Briefly(Report report, std::vector<std::string> unknowns) {
   std::erase_if(report.tables, [](const Table& table) { return table.detail; });
+  for (Table& table : report.tables) {
+    table.detail_notes.clear();
+    for (const std::string& name : table.detail_columns) {
+      const ptrdiff_t column = std::ranges::find(table.columns, name) - table.columns.begin();
+      table.columns.erase(table.columns.begin() + column);
+      for (std::vector<Cell>& row : table.rows) row.erase(row.begin() + column);
+    }
+  }
   report.unknowns = std::move(unknowns);
+  report.brief = true;
   return report;
 }
 
@@ -72,8 +83,8 @@ std::string ToText(const Report& report) {
   for (const Table& table : report.tables) {
     if (!table.rows.empty()) text += TableText(table);
   }
-  if (!report.unknowns.empty()) text += "\nWhat the map doesn't know\n";
-  for (const std::string& line : report.unknowns) text += fmt::format("  {}\n", Printable(line));
+  if (!report.unknowns.empty()) text += report.brief ? "\n" : "\nWhat the map doesn't know\n";
+  for (const std::string& line : report.unknowns) text += (report.brief ? "" : "  ") + Printable(line) + "\n";
   return text;
 }
 

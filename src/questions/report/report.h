@@ -34,7 +34,10 @@ struct Table {
   std::vector<std::string> columns;
   std::vector<std::vector<Cell>> rows;
   std::vector<std::string> notes;  // for people, below the rows
-  bool detail = false;             // a brief answer leaves it out
+  // A brief answer leaves out these columns and notes, or else the whole table.
+  std::vector<std::string> detail_columns;
+  std::vector<std::string> detail_notes;
+  bool detail = false;
 };
 
 // Says below the table if it has fewer rows than `total`.
@@ -44,6 +47,7 @@ struct Report {
   std::vector<std::string> summary;
   std::vector<Table> tables;
   std::vector<std::string> unknowns;
+  bool brief = false;  // so the unknowns need no heading
 };
 
 // Leaves out the details, and puts `unknowns` in the place of the report's own.

@@ -29,17 +29,17 @@ export function basisLegend(counts: Counts): Child {
     </p>
   );
   return [
-    line("measured", counts.measured_count, "an experiment showed the wait. It doesn't show whether there is a fallback."),
-    line("inferred", counts.inferred_count, "it follows from other measured waits, or the kernels traced it. That is no claim."),
-    line("possible", counts.possible_count - counts.no_delay_count, "calls lead there, and no test has settled it. Its estimates assume that every call is waited for."),
-    line(NO_DELAY, counts.no_delay_count, "the answers leave before those calls end. Later requests can still queue behind them."),
-    rowCount(counts) > 0 && <p class="more">{GAIN_MEANING} A thicker line has a higher gain, and ~ marks an estimate from the rates of calls.</p>,
+    line("measured", counts.measured_count, "a test showed the wait."),
+    line("inferred", counts.inferred_count, "other evidence implies it."),
+    line("possible", counts.possible_count - counts.no_delay_count, "calls lead there."),
+    line(NO_DELAY, counts.no_delay_count, "it answers without waiting, though a long outage can fill a queue."),
+    rowCount(counts) > 0 && <p class="more">{GAIN_MEANING} A thicker line has a higher gain, and ~ marks an estimate.</p>,
   ];
 }
 
 export function hitColumns(...more: Column<Hit>[]): Column<Hit>[] {
   return [
-    ["Basis", (hit) => <span class="badge" data-tone={basisOf(hit)}>{hit.words.basis}</span>],
+    ["Basis", (hit) => <span class="badge" data-tone={basisOf(hit)} title={`The weakest step: ${hit.dependence}`}>{hit.words.basis}</span>],
     ["Requests/s", (hit) => hit.words.requests_per_s, "number"],
     ["Share", (hit) => meter(hit.estimated_share ?? hit.share_range.low, hit.words.share)],
     ["Gain", (hit) => hit.words.gain, "number"],

@@ -129,12 +129,16 @@ export function gapTables(gaps: Gaps): [title: string, total: number, table: HTM
   ];
 }
 
+/** One line, as the command prints it, which opens to the rest. */
 export function unknowns(gaps: Gaps, title = "What the map doesn't know"): HTMLElement {
   return (
     <section class="card unknowns">
-      <h2>{title}</h2>
-      <ul>{gaps.notes.map((note) => <li>{note}</li>)}</ul>
-      {gapTables(gaps).map(([name, total, list]) => total > 0 && <details><summary>{name}</summary>{list}</details>)}
+      {gaps.warnings?.map((warning) => <p>{warning}</p>)}
+      <details>
+        <summary><b>{title}.</b> {gaps.summary?.replace(/^.*?: ./, (lead) => lead.slice(-1).toUpperCase())}</summary>
+        <ul>{gaps.notes.filter((note) => !gaps.warnings?.includes(note)).map((note) => <li>{note}</li>)}</ul>
+        {gapTables(gaps).map(([name, total, list]) => total > 0 && <details><summary>{name}</summary>{list}</details>)}
+      </details>
     </section>
   );
 }

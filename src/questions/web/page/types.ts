@@ -11,7 +11,7 @@ export interface Edge extends Gain {
 export interface SeenCall { from: string; to: string; calls_per_s: number }
 export interface Declaration { from: string; to: string; optional: boolean; note: string; contradiction: string }
 export interface Gaps {
-  notes: string[]; untested_count: number; unresolved_count: number; unexplained_count: number;
+  notes: string[]; summary?: string; warnings?: string[]; untested_count: number; unresolved_count: number; unexplained_count: number;
   untested: { service: string; reason: string; remedy: string }[];
   unresolved: { from: string; to: string; reason: string; suspects: string[]; remedy: string }[];
   unexplained: {
@@ -93,7 +93,7 @@ export interface Answers {
   };
   diff: {
     from_version: number; to_version: number; change_count: number; services_added: string[];
-    services_removed: string[]; counts: Record<string, number>; unknowns: Gaps;
+    services_removed: string[]; counts: Record<string, number>; unknowns: Gaps; summary: string[];
     changes: { change: string; from: string; to: string; kind: string; experiment: string; detail: string }[];
   };
   health: { edges: { from: string; to: string; now?: Figures; day?: Figures }[]; edge_count: number; notes: string[] };

@@ -11,7 +11,7 @@ import { Viewer } from "./view";
 
 type Blast = Answers["blast-radius"];
 
-const EXTRAPOLATION = "The added times are an extrapolation from delays of a few milliseconds. Timeouts, retries and full queues can make them far worse.";
+const EXTRAPOLATION = "The added times are an extrapolation from a few ms. Timeouts, retries and queues can make them far worse.";
 
 const questionOf = ({ names: name, scope, version, slow_ms }: Blast) => ({ name, scope, version, slow: slow_ms && `${slow_ms}ms` });
 
@@ -20,7 +20,7 @@ export function affectedCard(blast: Blast, tools?: Child): HTMLElement {
   const line = (tone: string, total: number, meaning: Child) =>
     total > 0 && <p class="more">{badge(tone)} {number(total)}: {meaning}</p>;
   const doubts = [
-    line("suspected", blast.suspect_count, ["traffic of unknown origin may be theirs. ", names(blast.suspects)]),
+    line("perhaps", blast.suspect_count, ["traffic of unknown origin may be theirs. ", names(blast.suspects)]),
     line("optional", blast.optional_call_count, [blast.slow_ms ? "calls that the delay passes. " : "calls at which the failure stops. ",
       names(blast.optional_calls.map(({ from, to }) => `${from} → ${to}`), String)]),
     line("other", blast.other_client_count, ["clients not known to be services. ", names(others, String)]),

@@ -2,7 +2,7 @@ import { Failure, get } from "../api";
 import { Fragment, h } from "../dom";
 import { count, number, time } from "../format";
 import { link, relink } from "../links";
-import { badge, card, csvButton, heading, MOST_ROWS, names, picker, serviceLink, table, unknowns } from "../parts";
+import { badge, card, csvButton, heading, MOST_ROWS, names, picker, serviceLink, summaryHeading, table, unknowns } from "../parts";
 import { Answers } from "../types";
 import { View, Viewer } from "./view";
 
@@ -58,7 +58,7 @@ async function diffView(params: URLSearchParams): Promise<View> {
   ];
   const body = (
     <>
-      {heading("Changes", `Version ${diff.from_version} → ${version}`,
+      {summaryHeading("Changes", `Version ${diff.from_version} → ${version}`, diff.summary.slice(0, 1),
         diff.services_added.length > 0 && ["New services: ", names(diff.services_added)],
         diff.services_removed.length > 0 && ["Services gone: ", names(diff.services_removed, String)])}
       {card(count(diff.change_count, "change"), tools, totals(diff, change), changeTable(diff, change ? diff.counts[change] ?? 0 : diff.change_count))}
