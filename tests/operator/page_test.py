@@ -105,7 +105,7 @@ class ChainsTest(SavedMapCase):
         self.assertRegex(rows[0], r"(?s)orders.*measured\s+20\s+40%")
         self.assertRegex(rows[1], r"(?s)web.*inferred\s+20\s+20%")
         self.assertRegex(self.page.text(), r"possible, stale\s+up to 20\s+~40%, up to 100%")
-        self.assertRegex(self.page.text(), r"(?s)doesn't know of the blast radius.*who has a fallback")
+        self.assertRegex(self.page.text(), r"doesn't know of the blast radius. Who has a fallback")
         self.page.open("/blast-radius?name=west")
         self.assertIn("2 services wholly down, and 1 with some instances lost", self.page.text())
 

@@ -10,7 +10,7 @@ from page import Page, serve
 from selenium.webdriver.common.keys import Keys
 
 TABLES = """
-return Object.fromEntries([...document.querySelectorAll(".card:not(.unknowns)")].map((card) => [
+return Object.fromEntries([...document.querySelectorAll("section.card:not(.unknowns)")].map((card) => [
   card.querySelector("h2").innerText,
   [...card.querySelectorAll("tbody tr")].map((row) => [...row.cells].map((cell) => cell.textContent)),
 ]))

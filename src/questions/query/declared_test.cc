@@ -115,7 +115,7 @@ TEST_F(DeclaredTest, ExportsAndTheOverviewHaveItOnceAndNeverAsProved) {
       csv,
       HasSubstr("\norders,auth,calls,yes,,yes,\"'=HYPERLINK(1), \"\"a\"\"\",,service,service,pay,,8002,"));
   EXPECT_THAT(csv, HasSubstr("\nadmin,reports,declared,no,,no,'007,"));
-  const std::vector<CsvRow> rows = ParseCsv(csv, ',').rows;
+  const std::vector<CsvRow> rows = ParseCsv(csv.substr(0, csv.size() - 1), ',').rows;
   EXPECT_EQ(rows.size(), 5);
   EXPECT_THAT(rows, testing::Each(testing::SizeIs(rows[0].size())));
   const pb::Overview overview = ViewOverview(graph, "service");

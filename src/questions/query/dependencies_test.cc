@@ -12,8 +12,7 @@ TEST(Dependencies, AreRankedByTheWaitsOfOneRequest) {
   map.mutable_edges(2)->mutable_waits()->set_share(1);  // every order calls `auth`
   EXPECT_THAT(FindDependencies(GraphOf(WithGains(map)), "web").summary(),
               testing::IsSupersetOf(
-                  {"Services: 1 measured, 2 inferred.",
-                   "It waits most often for: auth (gain ~1), orders (gain ~0.5), ledger (gain ~0.2)."}));
+                  {"Services: 1 measured, 2 inferred.", "It waits most often for: auth, orders, ledger."}));
 }
 
 TEST(Dependencies, ADeclaredCallIsFollowedAndNeverProved) {

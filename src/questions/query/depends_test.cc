@@ -57,7 +57,8 @@ TEST(Depends, ATraceGivesAnInferredRowForItsOwnPairAlone) {
   AddTrace(map, "web", "store");
   const pb::BlastRadius radius = FindBlastRadius(GraphOf(map), "store");
   EXPECT_THAT(radius.affected(0).path(), ElementsAre("web", "orders", "store"));
-  EXPECT_EQ(radius.affected(0).words().basis(), "inferred (traced)");
+  EXPECT_EQ(radius.affected(0).basis(), "inferred");
+  EXPECT_TRUE(radius.affected(0).traced());
   EXPECT_EQ(radius.affected(1).basis(), "possible");
   EXPECT_THAT(ExplainPair(GraphOf(map), "web", "store", {}).verdict(), HasSubstr("A wait is traced"));
 }
