@@ -7,10 +7,10 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <absl/time/time.h>
-#include <iconv.h>
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <utility>
 
@@ -21,7 +21,6 @@ namespace ripplemap::catalog_file {
 namespace {
 
 constexpr size_t kMaxNameBytes = 253;
-constexpr size_t kMostUtf8BytesAByte = 3;
 constexpr int kRunOfAnotherScript = 3;
 
 // A no-break space stays only where it groups thousands, since a plain one would part two ports.
@@ -53,31 +52,64 @@ std::string Normalize(const std::string& text) {
       {{"\r\n", "\n"}, {"\r", "\n"}, {"\u00A0", kNoBreak}, {"\u200B", ""}, {"\uFEFF", ""}}));
 }
 
+// An encoding reads the first character of some bytes, which are never empty. These are not left to iconv,
+// which loads them from files that a container or another distribution may lack.
+struct Character {
+  int32_t code = 0;
+  size_t bytes = 0;  // 0 if they begin with no character of the encoding
+};
+using Encoding = Character (*)(std::string_view);
+
+Character Utf8(std::string_view bytes) {
+  int32_t code = 0;
+  const auto length =
+      utf8proc_iterate(reinterpret_cast<const uint8_t*>(bytes.data()), std::ssize(bytes), &code);
+  return length > 0 ? Character{code, static_cast<size_t>(length)} : Character();
+}
+
+template <size_t kHighByte>
+Character Utf16(std::string_view bytes) {
+  const auto unit = [&](size_t at) {
+    return static_cast<uint8_t>(bytes[at + kHighByte]) << 8 | static_cast<uint8_t>(bytes[at + 1 - kHighByte]);
+  };
+  if (bytes.size() < 2) return {};
+  if (unit(0) < 0xD800 || unit(0) > 0xDFFF) return {unit(0), 2};
+  if (unit(0) >= 0xDC00 || bytes.size() < 4 || (unit(2) & 0xFC00) != 0xDC00) return {};
+  return {0x10000 + ((unit(0) & 0x3FF) << 10 | (unit(2) & 0x3FF)), 4};
+}
+
+Character Windows1252(std::string_view bytes) {
+  // It is Latin-1 but for the 32 bytes from 0x80. Those with a ? have no meaning.
+  constexpr std::u16string_view kOwn = u"€?‚ƒ„…†‡ˆ‰Š‹Œ?Ž??‘’“”•–—˜™š›œ?žŸ";
+  const size_t byte = static_cast<uint8_t>(bytes.front());
+  if (byte < 0x80 || byte >= 0x80 + kOwn.size()) return {static_cast<int32_t>(byte), 1};
+  return kOwn[byte - 0x80] == u'?' ? Character() : Character{kOwn[byte - 0x80], 1};
+}
+
 // Stops at the first byte that is not of the encoding, and leaves the rest in `bytes`.
-std::string ToUtf8(const char* encoding, std::string_view& bytes) {
-  std::string text(bytes.size() * kMostUtf8BytesAByte, '\0');
-  char* in = const_cast<char*>(bytes.data());
-  char* out = text.data();
-  size_t in_left = bytes.size();
-  size_t out_left = text.size();
-  iconv_t converter = iconv_open("UTF-8", encoding);
-  iconv(converter, &in, &in_left, &out, &out_left);
-  iconv_close(converter);
-  bytes.remove_prefix(bytes.size() - in_left);
-  text.resize(text.size() - out_left);
+std::string ToUtf8(Encoding encoding, std::string_view& bytes) {
+  std::string text;
+  while (!bytes.empty()) {
+    const Character next = encoding(bytes);
+    if (next.bytes == 0) break;
+    std::array<uint8_t, 4> encoded{};
+    text.append(encoded.begin(), encoded.begin() + utf8proc_encode_char(next.code, encoded.data()));
+    bytes.remove_prefix(next.bytes);
+  }
   return text;
 }
 
 // Excel's plain "CSV" is in the system's code page. In a Western one, letters outside ASCII come singly or in
 // pairs, while other scripts, which would be misread, make longer runs.
-const char* EncodingOf(std::string_view bytes) {
-  if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) return "UTF-16";
+Encoding EncodingOf(std::string_view bytes) {
+  if (bytes.starts_with("\xFF\xFE")) return Utf16<1>;
+  if (bytes.starts_with("\xFE\xFF")) return Utf16<0>;
   const auto high = [](char byte) { return !absl::ascii_isascii(byte); };
   std::string_view rest = bytes;
-  const std::string valid = ToUtf8("UTF-8", rest);
+  const std::string valid = ToUtf8(Utf8, rest);
   const bool long_run = std::search_n(bytes.begin(), bytes.end(), kRunOfAnotherScript, 0,
                                       [&](char byte, int) { return high(byte); }) != bytes.end();
-  return rest.empty() || std::ranges::any_of(valid, high) || long_run ? "UTF-8" : "WINDOWS-1252";
+  return rest.empty() || std::ranges::any_of(valid, high) || long_run ? Utf8 : Windows1252;
 }
 
 // Nothing if it stands for every address.
@@ -107,7 +139,8 @@ const google::protobuf::FieldDescriptor* ProgramDescriptor(const std::string& fi
 std::string DecodeText(std::string_view bytes) {
   if (bytes.starts_with("PK\x03\x04"))
     throw Error("this is a workbook or a ZIP file; save it as \"CSV UTF-8\"");
-  const std::string text = ToUtf8(EncodingOf(bytes), bytes);
+  const Encoding encoding = EncodingOf(bytes);
+  const std::string text = ToUtf8(encoding, bytes);
   const auto nul = std::ranges::find(text, '\0');
   if (!bytes.empty() || nul != text.end()) {
     throw Error("line {}: {}; save the file as UTF-8 (in a spreadsheet, \"CSV UTF-8\")",
