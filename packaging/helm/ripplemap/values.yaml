@@ -13,6 +13,8 @@ site: kubernetes
 exemptNamespaces: []
 retentionMinutes: 1440
 logLevel: info
+# Under SELinux, the type of the pods that use their node's network or folders. "" leaves them the runtime's default.
+seLinuxType: spc_t
 
 # Each server is a pod with a collector and a detector. The first ones also run a controller and etcd.
 servers:

@@ -36,6 +36,16 @@ securityContext:
   seccompProfile: {type: RuntimeDefault}
 {{- end }}
 
+{{/*
+Takes the root, and gives a field of a pod's securityContext. SELinux lets no ordinary container load BPF or change
+the node's network, and Kubernetes doesn't relabel a node's folder. Nodes without SELinux ignore it.
+*/}}
+{{- define "ripplemap.onTheNode" -}}
+{{- with dig "seLinuxType" "spc_t" .Values.AsMap -}}
+seLinuxOptions: {type: {{ quote . }}, level: s0}
+{{- end }}
+{{- end }}
+
 {{/* Takes the container's capabilities. Kubernetes gives them only to user 0. */}}
 {{- define "ripplemap.confined" -}}
 securityContext:

@@ -6,6 +6,7 @@ metadata: {name: "ripplemap-mover-@NUMBER@", labels: { {{ include "ripplemap.lab
 spec:
   {{- include "ripplemap.pod" (list . (dict "kubernetes.io/hostname" "@NODE@")) | nindent 2 }}
   {{- include "ripplemap.nobody" . | nindent 2 }}
+    {{- include "ripplemap.onTheNode" . | nindent 4 }}
   serviceAccountName: ripplemap-hooks
   restartPolicy: Never
   terminationGracePeriodSeconds: 1

@@ -10,6 +10,7 @@ spec:
     spec:
       {{- include "ripplemap.pod" (list . dict) | nindent 6 }}
       hostNetwork: true
+      securityContext: { {{ include "ripplemap.onTheNode" . }} }
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 0
       tolerations: [{operator: Exists}]

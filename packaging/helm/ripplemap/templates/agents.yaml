@@ -32,6 +32,7 @@ spec:
       serviceAccountName: ripplemap-agent
       automountServiceAccountToken: false
       hostNetwork: true
+      securityContext: { {{ include "ripplemap.onTheNode" . }} }
       dnsPolicy: ClusterFirstWithHostNet
       containers:
         - name: agent

@@ -66,6 +66,9 @@ spec:
     spec:
       {{- include "ripplemap.pod" (list $ $servers.nodeSelector) | nindent 6 }}
       {{- include "ripplemap.nobody" . | nindent 6 }}
+        {{- if not $servers.storageClass }}
+        {{- include "ripplemap.onTheNode" $ | nindent 8 }}
+        {{- end }}
       tolerations: {{ toJson $servers.tolerations }}
       serviceAccountName: ripplemap-watcher
       automountServiceAccountToken: false
