@@ -17,6 +17,7 @@ void AddCatalogCommand(CLI::App& app);
 void AddWebCommand(CLI::App& app);
 void AddInitCommand(CLI::App& app);
 void AddJoinCommands(CLI::App& app);
+void AddDoctorCommand(CLI::App& app);
 void AddUpCommand(CLI::App& app);
 void AddServeCommand(CLI::App& app);
 void AddChartCommand(CLI::App& app);
@@ -33,6 +34,7 @@ int main(int argc, char** argv) {
   CLI::App app("Maps which services call which, by experiment.", "ripplemap");
   app.set_version_flag("--version", RIPPLEMAP_VERSION);
   ripplemap::AddInitCommand(app);
+  ripplemap::AddDoctorCommand(app);
   ripplemap::AddUpCommand(app);
   ripplemap::AddJoinCommands(app);
   ripplemap::AddCriticalCommand(app);

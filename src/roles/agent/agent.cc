@@ -24,6 +24,7 @@
 #include "roles/agent/owners/unwatched_services.h"
 #include "roles/agent/patrol.h"
 #include "roles/agent/permit.h"
+#include "roles/agent/probes.h"
 #include "roles/agent/recorder.h"
 #include "roles/agent/rest_file.h"
 #include "roles/agent/spool.h"
@@ -141,7 +142,7 @@ class Agent {
         instance_counts_(programs_) {
     Try("capture", [&] { capture_.Run(); });
     found_ = WalkInterfaces(false);
-    if (!HoldsMessages()) SendProbe();
+    if (!HoldsMessages()) SendProbe(programs_);
     if (datapath_.overruns().total() > 0) Rest();  // the last agent may have ended before it could
   }
 
@@ -149,7 +150,8 @@ class Agent {
     FollowClocks();
     following_.Tick(clocks_, clocks_.monotonic < plan_fresh_until_);
     Record();
-    if (HoldsMessages() && IsDue(next_probe_, HoldGovernor::kPeriod)) TimeTheLine();
+    if (HoldsMessages() && IsDue(next_probe_, HoldGovernor::kPeriod))
+      TimeTheLine(governor_, watchdog_, datapath_);
     if (datapath_.overruns().Poll(clocks_.monotonic)) {
       Rest();
       next_health_ = 0;
@@ -172,17 +174,6 @@ class Agent {
  private:
   // A test finds a held message by its name, which records of connections lack.
   bool HoldsMessages() const { return sensor_ != Sensor::kConnections; }
-
-  // It also shows the kernel's clock. On another, a lease could outlast a killed agent, and records would
-  // have the wrong times.
-  void SendProbe() {
-    const Micros last = programs_.LastProbeSent();
-    const Micros before = MonotonicNow();
-    programs_.SendProbe();
-    if (const Micros sent = programs_.LastProbeSent();
-        sent != last && (sent < before || sent > MonotonicNow()))
-      throw Error("the agent's monotonic clock is not the kernel's: run it outside any time namespace");
-  }
 
   bool IsDue(Micros& next, Micros period) const {
     if (clocks_.monotonic < next) return false;
@@ -313,14 +304,6 @@ class Agent {
 
   void Rest() {
     if (governor_.AddOverrun()) rest_file_.Save(governor_.rest().length, clocks_);
-  }
-
-  void TimeTheLine() {
-    governor_.EndPeriod();
-    watchdog_.SetKeepAwake(governor_.verdict().keep_awake);
-    datapath_.SetRoom(governor_.verdict().room);
-    datapath_.SetShares(governor_.verdict().share, governor_.verdict().spare_share);
-    SendProbe();
   }
 
   void FollowPlan(const pb::HostPlan& plan) {

@@ -54,6 +54,12 @@ void RequireKernelReads() {
   const int program = bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, nullptr, "GPL", read_nothing.data(),
                                     read_nothing.size(), nullptr);
   if (program >= 0) close(program);
+  if (program == -EPERM || program == -EACCES) {
+    throw Error(
+        "BPF is forbidden here in spite of the agent's capabilities: look for a denial by SELinux, AppArmor "
+        "or "
+        "seccomp, or a user namespace");
+  }
   if (program != -EINVAL) return;
   throw Error(
       "the kernel lets no BPF program read its memory, as with lockdown=confidentiality (see "
