@@ -7,5 +7,6 @@ ripple_python_test(servers CORES 3)
 ripple_python_test(workloads CORES 2)
 ripple_python_test(joining CORES 2)
 ripple_python_test(monitoring CORES 2)
+ripple_python_test(portable CORES 2)
 # Beside compilers each hold tells less, and the tutorial waits for a chain to be proved.
 ripple_python_test(manual TIMED)

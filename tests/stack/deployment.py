@@ -32,7 +32,7 @@ def install(source: Path) -> None:
         run("dpkg", "--install", source)
     else:
         shutil.copy(source, "/usr/bin/ripplemap")
-        run("sh", PACKAGING / "debian/postinst.sh", "configure")
+        run("sh", PACKAGING / "after-install.sh")
         Path("/etc/ripplemap").mkdir(exist_ok=True)
 
 

@@ -1,4 +1,7 @@
-"""Runs the tutorial's commands as its reader would, in a sandbox, and prints what they print. Needs root."""
+"""Runs the tutorial's commands as its reader would, in a sandbox, and prints what they print. Needs root.
+
+Given an archive or an RPM, it runs each `ripplemap` command from that, in a root with none of Debian's files.
+"""
 
 import os
 import re
@@ -6,10 +9,12 @@ import subprocess
 import sys
 from pathlib import Path
 
+import foreign_root
 from sandbox import enter_sandbox, run
 
 ROOT = Path(__file__).resolve().parents[2]
-PATH = f"{os.environ.get('BIN_DIR', ROOT / 'build/bin')}:{os.environ['PATH']}"
+PROGRAMS = Path(os.environ.get("BIN_DIR", ROOT / "build/bin"))
+PATH = f"{PROGRAMS}:{os.environ['PATH']}"
 TIMEOUT_S = 420
 READING_S = 20  # by then, every call that the reader has made is on the map
 TRACE = Path("/run/tutorial.trace")
@@ -29,6 +34,8 @@ if __name__ == "__main__":
     script = "".join(f"sleep {READING_S}\n{block}" if "nft -f" in block else block
                      for block in shell_blocks("tutorial.md")[1:])
     env = {"PATH": PATH, "HOME": "/run"}
+    if sys.argv[1:]:
+        env["PATH"] = f"{foreign_root.install(Path(sys.argv[1]).resolve())}:{os.environ['PATH']}"
     try:
         subprocess.run(["bash", "-ec", START_TRACE + script], env=env, check=True, timeout=TIMEOUT_S)
     except subprocess.TimeoutExpired:

@@ -2,16 +2,23 @@
 
 #include <absl/strings/str_join.h>
 
+#include "plumbing/base/process.h"
+
 namespace ripplemap {
 
 constexpr const char* kScheme = "https://";
 
 std::string RaftUrl(const pb::Peer& member) { return kScheme + member.raft_address(); }
 
+std::string EtcdProgram() {
+  const std::filesystem::path packaged = OwnProgram().replace_filename("etcd");
+  return exists(packaged) ? packaged.native() : "etcd";
+}
+
 std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start) {
   const pb::TlsFiles& tls = config.etcd_tls();
   return {
-      "etcd",
+      EtcdProgram(),
       "--name=" + config.name(),
       "--data-dir=" + start.folder.native(),
       std::string("--listen-client-urls=unix://") + kClientsSocket,

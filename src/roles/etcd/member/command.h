@@ -25,6 +25,9 @@ struct EtcdStart {
 
 std::string RaftUrl(const pb::Peer& member);
 
+// The etcd that came in one package with this program, or else the name to look up in PATH.
+std::string EtcdProgram();
+
 // The command line that runs etcd behind gates. It calls other members with mutual TLS.
 std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start);
 

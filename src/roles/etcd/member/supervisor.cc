@@ -1,4 +1,5 @@
 #include "roles/etcd/member/supervisor.h"
+#include "roles/etcd/member/command.h"
 
 #include <absl/random/random.h>
 
@@ -248,7 +249,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
 
 void RunEtcdMember(const Node& node) {
   node.metrics.SetProblem("etcd", "starting");
-  RunProgram({"etcd", "--version"});
+  RunProgram({EtcdProgram(), "--version"});
   Supervisor supervisor(node);
   const RpcServer server(node.config.etcd().supervisor_listen(), node.credentials, {&supervisor});
   node.Started();

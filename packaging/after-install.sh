@@ -1,6 +1,6 @@
 #!/bin/sh
+# Runs after each install or upgrade, of every kind of package.
 set -e
-[ "$1" = configure ] || exit 0
 for user in ripplemap ripplemap-agent; do
   getent passwd "$user" >/dev/null ||
     useradd --system --user-group --home-dir /nonexistent --shell /usr/sbin/nologin "$user"
