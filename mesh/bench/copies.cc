@@ -6,6 +6,7 @@
 #include <string>
 
 #include "engine/catalog/catalog.h"
+#include "engine/health/exchanges.h"
 #include "engine/span/channel_key.h"
 #include "engine/span/claim_key.h"
 #include "mesh/model/mesh_catalog.h"
@@ -41,6 +42,12 @@ class Renumbering {
     if (report.has_health()) {
       for (pb::EdgeCounts& edge : *report.mutable_health()->mutable_edges()) {
         edge.set_caller(Moved(edge.caller(), true));
+        edge.set_callee(Moved(edge.callee(), false));
+      }
+    }
+    if (report.has_window()) {
+      for (pb::Window::Edge& edge : *report.mutable_window()->mutable_edges()) {
+        if (edge.caller() != kOutsideClients) edge.set_caller(Moved(edge.caller(), true));
         edge.set_callee(Moved(edge.callee(), false));
       }
     }

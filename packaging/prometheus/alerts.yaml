@@ -53,6 +53,12 @@ groups:
   # These need the scrape job of edges.yaml.
   - name: ripplemap-rules
     rules:
+      - alert: RipplemapCauseFound
+        # A service whose calls have only stopped may be a job that has ended.
+        expr: max by (service) (ripplemap_cause{change!="stopped"})
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "Calls fail or are slow because of {{ $labels.service }}. `ripplemap cause` has the evidence"}
       - alert: RipplemapRuleBroken
         expr: max by (rule) (ripplemap_rule_breaches) > 0
         labels: {severity: warning}

@@ -11,7 +11,7 @@ void AddHealthCommand(CLI::App& app) {
     uint32_t limit = 30;
   };
   auto options = std::make_shared<Options>();
-  CLI::App* command = app.add_subcommand("health", "Show each call's rate, refusals and latency");
+  CLI::App* command = app.add_subcommand("health", "Show each call's rate, failures and latency");
   command->add_option("service", options->service, "Only the calls by and to this service (default: all)");
   command->add_option("--limit", options->limit, "The most edges to list")->capture_default_str();
   AddClusterOption(*command, options->source.config);

@@ -9,6 +9,7 @@ void AddOutsideCommand(CLI::App& app);
 void AddWhyCommand(CLI::App& app);
 void AddDiffCommand(CLI::App& app);
 void AddHealthCommand(CLI::App& app);
+void AddCauseCommand(CLI::App& app);
 void AddCheckCommand(CLI::App& app);
 void AddCoverageCommand(CLI::App& app);
 void AddPerimeterCommand(CLI::App& app);
@@ -44,6 +45,7 @@ int main(int argc, char** argv) {
   ripplemap::AddWhyCommand(app);
   ripplemap::AddDiffCommand(app);
   ripplemap::AddHealthCommand(app);
+  ripplemap::AddCauseCommand(app);
   ripplemap::AddCheckCommand(app);
   ripplemap::AddCoverageCommand(app);
   ripplemap::AddPerimeterCommand(app);

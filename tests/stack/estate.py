@@ -46,6 +46,26 @@ class Estate(ABC):
     def start(self, name: str) -> None:
         self._processes[name] = [self._start(host, name) for host in self.description.services[name]["hosts"]]
 
+    def kill(self, name: str) -> None:
+        send(signal.SIGKILL, self._stop(name))
+        for process in self._processes[name]:
+            process.wait()
+
+    @contextmanager
+    def frozen(self, name: str) -> Iterator[list[int]]:
+        stopped = self._stop(name)
+        yield stopped
+        send(signal.SIGCONT, reversed(stopped))
+
+    def restart_the_dead(self) -> None:
+        """As an init system would. Some programs end when a server of theirs does."""
+        for name, processes in self._processes.items():
+            for number, host in enumerate(self.description.services[name]["hosts"]):
+                if processes[number].poll() is not None:
+                    processes[number] = self._start(host, name)
+            if name not in self.description.programs:
+                self._await_port(name)
+
     def start_users(self, load: float) -> Process:
         """They log each request under the name "users"."""
         entry = self.network.addresses[self.description.services[self.description.entry]["hosts"][0]]
@@ -71,7 +91,7 @@ class Estate(ABC):
         """
         suffering = set()
         for service in services:
-            with self._frozen(service):
+            with self.frozen(service):
                 failed = {(other, service) for other in self.failing() if other != service}
                 # A starved machine times out for a moment. What the freeze has caused goes on.
                 if failed - self.description.waiting.keys():
@@ -106,8 +126,8 @@ class Estate(ABC):
         run("openssl", "req", "-x509", *new_key, *names, *files)
         run("chmod", "-R", "a+rX", description.installed)
 
-    @contextmanager
-    def _frozen(self, name: str) -> Iterator[None]:
+    def _stop(self, name: str) -> list[int]:
+        """Returns all of its processes, each after its parent."""
         stopped: list[int] = []
         generation = [process.pid for process in self._processes[name]]
         while generation:
@@ -115,8 +135,7 @@ class Estate(ABC):
             stopped += generation
             pairs = [line.split() for line in run("ps", "-e", "-o", "ppid=,pid=").splitlines()]
             generation = [int(child) for parent, child in pairs if int(parent) in generation]
-        yield
-        send(signal.SIGCONT, reversed(stopped))
+        return stopped
 
     def _await_port(self, name: str) -> None:
         service = self.description.services[name]

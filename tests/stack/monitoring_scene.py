@@ -1,5 +1,7 @@
 """A caller times its own calls to a slow server, which then dies. Then a forbidden call begins."""
 
+import csv
+import ctypes
 import json
 import math
 import os
@@ -14,6 +16,9 @@ from deployment import MACHINES, PACKAGING
 from identity_scenes import RELAY, Estate
 from sandbox import enter_sandbox, run
 from stack import SOURCE
+
+sys.path.append(str(SOURCE.parent / "operator"))
+from page import Page, serve  # noqa: E402
 
 PACED = [sys.executable, "-B", SOURCE / "apps/paced.py"]
 CURL = ["curl", "--silent", "--fail-with-body", "--noproxy", "*"]
@@ -62,6 +67,34 @@ def check_exit_code() -> int:
     return subprocess.run(command, env=os.environ | config, check=False).returncode
 
 
+def compare_cause_with_the_page(estate: Estate) -> None:
+    """The figures move every ten seconds, so the two may take a few tries to agree."""
+    with open(f"/run/netns/{MACHINES[0]}") as network:
+        assert ctypes.CDLL(None).setns(network.fileno(), 0) == 0
+    with serve(f"--config={CLIENTS}/reader/config.yaml") as (url, token), Page(url) as page:
+        page.open(f"token={token}")
+
+        def agree() -> bool:
+            page.open("/cause?service=orders")
+            lines = [line.text for line in page.find_all(".heading h1, .heading p:not(.kind)")]
+            causes, evidence = (
+                [[cell.text for cell in row.find_elements("css selector", "td")] for row in rows]
+                for rows in (body.find_elements("css selector", "tr") for body in page.find_all("tbody"))
+            )
+            said = estate.cluster.command("cause", "orders")
+            rows = list(csv.DictReader(estate.cluster.command("cause", "orders", "--format=csv").splitlines()))
+            return (
+                said.startswith("\n".join(lines) + "\n\n")
+                and page.find(".unknowns p").text in said
+                and [[row[0], row[1], row[3]] for row in causes]
+                == [[row["cause"], row["change"], row["affected"]] for row in rows if row["since"]]
+                and evidence
+                == [[row[key] for key in ("from", "to", "change", "wait", "evidence")] for row in rows if row["to"]]
+            )
+
+        estate.wait_for("the page to equal the command", agree)
+
+
 def play() -> None:
     estate = Estate(SERVICES)
     network, cluster = estate.network, estate.cluster
@@ -82,6 +115,8 @@ def play() -> None:
     lines = network.log_of("app", "orders").read_text().splitlines()
     median_s = statistics.median(float(line.split()[1]) for line in lines)
     assert math.isclose(now()["p50_ms"] / 1000, median_s, rel_tol=0.2), (now(), median_s)
+    estate.wait_for("a past", lambda: cluster.ask("cause")["judged_edge_count"] > 0)
+    assert cluster.command("cause").startswith("No call is failing")
     assert check_exit_code() == 0
     assert not prometheus.values('ALERTS{alertstate="firing"}')
     before = str(cluster.ask("check")["version"])
@@ -98,6 +133,10 @@ def play() -> None:
     print(said := cluster.command("health"))
     assert said.startswith("Connections to quotes are failing.")
 
+    alert = 'ALERTS{alertname="RipplemapCauseFound", alertstate="firing", service="quotes"}'
+    estate.wait_for("the cause's alert", lambda: prometheus.values(alert) == [1])
+    assert cluster.command("cause").startswith("The likeliest cause is quotes: connections to it have failed")
+
     prometheus.lint_a_scrape()
     seconds = "traces_service_graph_request_client_seconds"
     means = prometheus.values(f'{seconds}_sum / {seconds}_count{{client="orders", server="quotes"}}')
@@ -109,6 +148,7 @@ def play() -> None:
         service = "quotes" if " to " in panel["title"] else "orders"
         values = prometheus.values(panel["targets"][0]["expr"].replace("$service", service))
         assert any(value > 0 for value in values), panel["title"]
+    compare_cause_with_the_page(estate)
 
 
 if __name__ == "__main__":

@@ -134,8 +134,8 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   const AgentsWork agents(span);
   state.tick.Add(span);
   const bool calls_itself = state.own_calls.Add(catalog, span);
-  if (auto period = state.health.Add(span, [&](const Channel& calls) { return agents.TimesOf(calls); }))
-    *report.mutable_health() = *std::move(period);
+  if (auto period = state.health.Add(span, agents.ForHealth())) *report.mutable_health() = *std::move(period);
+  if (auto window = state.health.TakeWindow(span.span)) *report.mutable_window() = *std::move(window);
   state.traffic.Add(span);
   if (state.traffic.due()) {
     *report.mutable_summary() = state.traffic.Take();

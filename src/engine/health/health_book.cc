@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "engine/health/call_counts.h"
+#include "engine/health/change.h"
 #include "engine/health/health_meter.h"
 #include "plumbing/base/error.h"
 
@@ -46,16 +47,15 @@ void CoverEachEdge(std::vector<pb::HealthPeriod>& periods) {
 
 }  // namespace
 
-uint32_t HealthShardOf(const pb::EdgeCounts& edge, uint32_t shards) {
-  return (edge.caller() == kNoService ? edge.callee() : edge.caller()) % shards;
-}
-
 void RankEdges(const pb::HealthRequest& request, pb::HealthCounts& counts) {
   auto& edges = *counts.mutable_edges();
   const auto rank = [&](const pb::HealthCounts::Edge* edge) {
-    return std::tuple(request.busiest() ? 0 : edge->now().refusals(), !request.busiest() && edge->failing(),
+    // Refusals that are usual, or that have no past to be judged by, come between the grave and the slight.
+    const double refusing = edge->now().refusals() > 0 ? 1 : edge->failing() ? 0.9 : 0;
+    return std::tuple(request.busiest() ? 0 : std::max(GravityOf(edge->change()), refusing),
                       edge->day().requests() + edge->day().refusals(),
-                      edge->total().requests() + edge->total().refusals(), ~edge->caller(), ~edge->callee());
+                      edge->total().requests() + edge->total().refusals(), edge->change().usual().requests(),
+                      ~edge->caller(), ~edge->callee());
   };
   const int kept = static_cast<int>(std::min<uint32_t>(request.limit(), edges.size()));
   std::partial_sort(edges.pointer_begin(), edges.pointer_begin() + kept, edges.pointer_end(),
@@ -199,6 +199,7 @@ void HealthBook::Advance(Micros now, std::shared_ptr<const Catalog> catalog,
     host = awaited ? std::next(host) : unheard_.erase(host);
   }
   for (auto& [pair, edge] : edges_) Settle(pair, edge);
+  changes_.Advance(now);
   if (blocks_.empty() || now / kBlock > blocks_.rbegin()->first / kBlock) {
     if (before != 0) {
       blocks_.rbegin()->second.period += OpenBlock();
@@ -247,9 +248,28 @@ void HealthBook::Add(HostId id, const pb::HealthPeriod& period, Micros heard) {
   if (!blocks_.empty()) blocks_.rbegin()->second.covered[id] += period.covered_us();
 }
 
+void HealthBook::Add(HostId id, const pb::Window& window, Micros heard) {
+  const absl::MutexLock lock(&mutex_);
+  changes_.Add(id, window, heard);
+}
+
 pb::HealthCounts HealthBook::Read(const pb::HealthRequest& request) const {
   const absl::MutexLock lock(&mutex_);
   pb::HealthCounts counts;
+  const bool only_changes = request.changed() || !request.around().empty();
+  only_changes ? changes_.Read(request, counts) : ReadCounts(request, counts);
+  counts.set_edge_count(counts.edges_size());
+  RankEdges(request, counts);
+  if (only_changes || request.busiest()) return counts;
+  for (pb::HealthCounts::Edge& edge : *counts.mutable_edges()) {
+    if (const pb::Change* change = changes_.Find(edge.caller(), edge.callee()))
+      *edge.mutable_change() = *change;
+  }
+  return counts;
+}
+
+// An edge gets its `change` only if the ranking needs it.
+void HealthBook::ReadCounts(const pb::HealthRequest& request, pb::HealthCounts& counts) const {
   if (!blocks_.empty()) counts.set_day_start_us(blocks_.begin()->first);
   const auto daily = [](Micros time) { return static_cast<double>(kDay) / static_cast<double>(time); };
   std::map<std::pair<HostId, Micros>, absl::flat_hash_map<Pair, pb::HealthCounts::Edge*>> wanted;
@@ -260,6 +280,8 @@ pb::HealthCounts HealthBook::Read(const pb::HealthRequest& request) const {
     out.set_caller(pair.first);
     out.set_callee(pair.second);
     *out.mutable_total() = edge.total;
+    const pb::Change* change = changes_.Find(pair.first, pair.second);
+    if (change != nullptr && change->kind() != pb::Change::NONE) *out.mutable_change() = *change;
     if (edge.day.covered >= kShortestDay)
       AddCounts(edge.day.counts, *out.mutable_day(), daily(edge.day.covered));
     if (!catalog_) continue;
@@ -289,9 +311,6 @@ pb::HealthCounts HealthBook::Read(const pb::HealthRequest& request) const {
       if (out.has_now()) AddCounts(edge.counts(), *out.mutable_now(), daily(period.covered_us()));
     }
   }
-  counts.set_edge_count(counts.edges_size());
-  RankEdges(request, counts);
-  return counts;
 }
 
 std::string HealthBook::Save() const {
@@ -299,6 +318,7 @@ std::string HealthBook::Save() const {
   pb::SavedHealth saved;
   saved.set_format(kFormat);
   saved.set_saved_at_us(unheard_.empty() ? now_ : saved_at_);
+  saved.set_usual(changes_.Save());
   for (const auto& [start, block] : blocks_) {
     pb::HealthPeriod head;
     head.set_start_us(start);
@@ -321,11 +341,12 @@ void HealthBook::Load(const std::string& saved) {
   for (const std::string& bytes : stored.periods()) periods.push_back(Parsed(bytes));
   if (stored.format() == 1) CoverEachEdge(periods);
   const absl::MutexLock lock(&mutex_);
+  changes_.Load(stored.usual(), shard_, shards_);
   saved_at_ = blocks_.empty() ? stored.saved_at_us() : std::min(saved_at_, stored.saved_at_us());
   for (const pb::HealthPeriod& period : periods) {
     pb::HealthPeriod own;
     for (const pb::EdgeCounts& counts : period.edges()) {
-      if (HealthShardOf(counts, shards_) != shard_) continue;
+      if (HealthShardOf(counts.caller(), counts.callee(), shards_) != shard_) continue;
       Edge& edge = edges_[{counts.caller(), counts.callee()}];
       AddCounts(counts.counts(), edge.day.counts);
       edge.day.covered += counts.covered_us();

@@ -12,13 +12,11 @@
 #include <vector>
 
 #include "engine/catalog/catalog.h"
+#include "engine/health/change_book.h"
 #include "plumbing/base/time.h"
 #include "proto/health.pb.h"
 
 namespace ripplemap {
-
-// The shard that keeps an edge's health.
-uint32_t HealthShardOf(const pb::EdgeCounts& edge, uint32_t shards);
 
 // Puts the edges in the request's order, and drops those past its limit.
 void RankEdges(const pb::HealthRequest& request, pb::HealthCounts& counts);
@@ -41,9 +39,10 @@ class HealthBook {
   // Takes this shard's edges. `heard` is the period's end by the shard's clock, as Mapper::LastHeard gives
   // it.
   void Add(HostId id, const pb::HealthPeriod& period, Micros heard);
+  void Add(HostId id, const pb::Window& window, Micros heard);
   pb::HealthCounts Read(const pb::HealthRequest& request) const;
 
-  // The day's sums.
+  // The day's sums, and each edge's past.
   std::string Save() const;
   // Adds this shard's part of what any shard has saved. Throws Error if it is damaged or in a newer format.
   void Load(const std::string& saved);
@@ -94,6 +93,8 @@ class HealthBook {
   void Settle(Pair pair, Edge& edge) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Edge& NewEdge(Pair pair, HostId host) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::string OpenBlock() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ReadCounts(const pb::HealthRequest& request, pb::HealthCounts& counts) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Forget(const Block& block) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const uint32_t shard_;
@@ -102,6 +103,7 @@ class HealthBook {
   Micros now_ ABSL_GUARDED_BY(mutex_) = 0;
   Micros opened_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::flat_hash_map<Pair, Edge> edges_ ABSL_GUARDED_BY(mutex_);
+  ChangeBook changes_ ABSL_GUARDED_BY(mutex_);
   std::map<Micros, Block> blocks_ ABSL_GUARDED_BY(mutex_);  // by start
   absl::flat_hash_map<HostId, Host> hosts_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const Catalog> catalog_ ABSL_GUARDED_BY(mutex_);

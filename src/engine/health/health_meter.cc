@@ -60,7 +60,7 @@ void HealthMeter::AddCalls(const HostSpan& span, uint32_t owner, ServiceId calle
   for (const ServiceId suspect : suspects) AddTo(suspect, callee, unsure, /*suspected=*/true);
 }
 
-void HealthMeter::AddChannel(const HostSpan& span, const Channel& channel, const AgentsTimes& agents_times) {
+void HealthMeter::AddChannel(const HostSpan& span, const Channel& channel, const Told& told) {
   pb::CallCounts counts;
   if (IsInDoubt(channel)) {
     for (const Channel::Peer& peer : channel.peers)
@@ -78,14 +78,32 @@ void HealthMeter::AddChannel(const HostSpan& span, const Channel& channel, const
   const bool is_sample = channel.recorded_until < kWholeSpan && channel.requests.size() < kChannelLimit / 10;
   // An old agent's times include handshakes.
   if (span.sensor != Sensor::kConnections && !span.old_agent) {
-    if (const pb::CallCounts* whole = agents_times ? agents_times(channel) : nullptr) {
+    const bool is_job = owner.services.empty() && channel.owner != kUnknownOwner;
+    if (const pb::CallCounts* whole =
+            told.times && !is_job ? told.times(channel.service, owner.services) : nullptr) {
       counts = *whole;
     } else if (!is_sample || span.routes.empty()) {
-      counts = caller.timer.Count(channel, span.span);
+      counts = caller.timer.Count(channel, span.span, told.ended);
     }
   }
+  window_.Add(service, channel.service, counts.has_exchanges() ? counts.exchanges() : CountMessages(channel));
   CountRequests(channel, counts);
   AddCalls(span, channel.owner, channel.service, counts, /*suspected=*/false);
+}
+
+void HealthMeter::AddSilences(SpanId span, const Told& told) {
+  for (auto& [key, caller] : callers_) {
+    if (caller.called == span) continue;
+    const ServiceId callee = std::get<0>(key);
+    const ServiceId service = std::get<1>(key);
+    const pb::CallCounts* timed =
+        told.times && service != kNoService ? told.times(callee, {&service, 1}) : nullptr;
+    const pb::Exchanges own = caller.timer.CountSilence(span, told.ended);
+    const pb::Exchanges& exchanges = timed != nullptr ? timed->exchanges() : own;
+    if (exchanges.unanswered() + Waiting(exchanges) == 0) continue;
+    window_.Add(service, callee, exchanges);
+    caller.called = span;
+  }
 }
 
 void HealthMeter::AddUncounted(const HostSpan& span, const OtherTraffic& other) {
@@ -105,6 +123,12 @@ void HealthMeter::AddRefusals(const HostSpan& span, ServiceId callee, uint32_t r
     pb::CallCounts counts;
     span.unvouched.contains(callee) ? counts.set_unsure_refusals(count) : counts.set_refusals(count);
     AddCalls(span, owner, callee, counts, /*suspected=*/false);
+    // The server is failing whoever its client is, and only an edge with a past can show that.
+    const std::set<ServiceId> callers =
+        owner == kUnknownOwner ? SuspectsOf(span, callee) : std::set{ServiceOf(span.owners[owner])};
+    pb::Exchanges refused;
+    refused.set_refusals(static_cast<float>(count));
+    window_.Add(callers.size() == 1 ? *callers.begin() : kNoService, callee, refused);
   };
   const auto end = span.owned_refusals.lower_bound({callee + 1, 0});
   for (auto owned = span.owned_refusals.lower_bound({callee, 0}); owned != end; ++owned)
@@ -112,14 +136,16 @@ void HealthMeter::AddRefusals(const HostSpan& span, ServiceId callee, uint32_t r
   add(kUnknownOwner, refusals);
 }
 
-std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span, const AgentsTimes& agents_times) {
+std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span, const Told& told) {
   const Micros until = (SpanStart(span.span) / kHealthPeriod + 1) * kHealthPeriod;
   std::optional<pb::HealthPeriod> unfinished;
   if (covered_ > 0 && until != until_) unfinished = Take(span);
   until_ = until;
   for (const Channel& channel : span.channels) {
-    if (!channel.inbound) AddChannel(span, channel, agents_times);
+    if (!channel.inbound) AddChannel(span, channel, told);
   }
+  AddSilences(span.span, told);
+  window_.AddOthers(span, told.ended);
   if (span.sensor == Sensor::kConnections) {
     for (const OtherTraffic& other : span.other) AddUncounted(span, other);
   }

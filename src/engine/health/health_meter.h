@@ -5,10 +5,12 @@
 #include <functional>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <tuple>
 
 #include "engine/health/call_timer.h"
+#include "engine/health/window_meter.h"
 
 namespace ripplemap {
 
@@ -20,11 +22,18 @@ inline constexpr Micros kHealthPeriod = 30 * kSecond;
 // of.
 class HealthMeter {
  public:
-  // Null unless the agent has timed the channel itself.
-  using AgentsTimes = std::function<const pb::CallCounts*(const Channel&)>;
+  // What the host's agent has said of a span.
+  struct Told {
+    // Null unless it has timed the calls to a service by an owner with these services, or by the unknown one.
+    std::function<const pb::CallCounts*(ServiceId callee, std::span<const ServiceId> callers)> times;
+    const EndedPorts* ended = nullptr;
+  };
 
   // Returns the counts once in each kHealthPeriod. All hosts' periods end together, so that they add up.
-  std::optional<pb::HealthPeriod> Add(const HostSpan& span, const AgentsTimes& agents_times = {});
+  std::optional<pb::HealthPeriod> Add(const HostSpan& span, const Told& told);
+  std::optional<pb::HealthPeriod> Add(const HostSpan& span) { return Add(span, {}); }
+  // Call it after each Add.
+  std::optional<pb::Window> TakeWindow(SpanId span) { return window_.EndSpan(span); }
 
  private:
   struct Caller {
@@ -33,7 +42,9 @@ class HealthMeter {
   };
 
   pb::HealthPeriod Take(const HostSpan& span);
-  void AddChannel(const HostSpan& span, const Channel& channel, const AgentsTimes& agents_times);
+  void AddChannel(const HostSpan& span, const Channel& channel, const Told& told);
+  // For the callers that have no channel in the span.
+  void AddSilences(SpanId span, const Told& told);
   void AddUncounted(const HostSpan& span, const OtherTraffic& other);
   void AddRefusals(const HostSpan& span, ServiceId callee, uint32_t refusals);
   // Adds to the owner's edge, and as unsure to those of the other services that may have made the calls.
@@ -46,6 +57,7 @@ class HealthMeter {
   // By callee, caller, and the owner's name if it is no service.
   absl::btree_map<std::tuple<ServiceId, ServiceId, std::string>, Caller> callers_;
   absl::btree_map<std::pair<ServiceId, ServiceId>, pb::EdgeCounts> edges_;  // by caller and callee
+  WindowMeter window_;
   Micros covered_ = 0;
   Micros until_ = 0;  // the end of their period
   bool misses_timeouts_ = false;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/health/health_book.h"
+#include "engine/health/exchanges.h"
 #include "engine/mapper/seen/flow_key.h"
 #include "engine/span/claim_key.h"
 #include "plumbing/base/error.h"
@@ -36,7 +36,7 @@ pb::HealthPeriod ShareOf(const pb::HealthPeriod& whole, Shard shard) {
   share.set_covered_us(whole.covered_us());
   share.set_misses_timeouts(whole.misses_timeouts());
   for (const pb::EdgeCounts& edge : whole.edges()) {
-    if (HealthShardOf(edge, shard.count) == shard.index) *share.add_edges() = edge;
+    if (HealthShardOf(edge.caller(), edge.callee(), shard.count) == shard.index) *share.add_edges() = edge;
   }
   return share;
 }
@@ -63,7 +63,10 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
     if (report.has_summary()) *part.mutable_summary() = ShareOf(report.summary(), report.host(), shard);
     if (report.has_sightings()) *part.mutable_sightings() = ShareOf(report.sightings(), report.host(), shard);
     if (report.has_health()) *part.mutable_health() = ShareOf(report.health(), shard);
+    if (report.has_window()) part.mutable_window()->set_until_us(report.window().until_us());
   }
+  for (const pb::Window::Edge& edge : report.window().edges())
+    *parts[HealthShardOf(edge.caller(), edge.callee(), shards)].mutable_window()->add_edges() = edge;
   for (const pb::Evidence& evidence : report.evidence())
     *parts[FromOf(evidence.claim()) % shards].add_evidence() = evidence;
   for (const pb::Relay& relay : report.relays()) *parts[relay.service() % shards].add_relays() = relay;

@@ -49,10 +49,11 @@ std::vector<Paired> Pairing::Add(const Channel& channel, SpanId span) {
   return std::exchange(paired_, {});
 }
 
-void Pairing::AddSilence(SpanId span) {
-  if (span != goes_on_in_) return;
+bool Pairing::AddSilence(SpanId span) {
+  if (span != goes_on_in_) return false;
   ++goes_on_in_;
   clock_ += kWholeSpan;
+  return true;
 }
 
 void Pairing::ReviewWaits(absl::FunctionRef<bool(const OpenWait&)> goes_on) {
@@ -101,8 +102,8 @@ void Pairing::Ask(Connection& connection, const Message& request) {
       connection.by_pauses = std::min(connection.by_pauses + kNatsOfSilentPause, kMostNats);
     connection.timed = request.turn != TurnKind::kGoodbye;
     connection.requests = 0;
-    connection.reviewed_out = false;
   }
+  if (std::exchange(connection.reviewed_out, false)) connection.requests = 0;
   if (request.turn == TurnKind::kRequest || request.turn == TurnKind::kOpening)
     connection.requests += connection.requests < UINT16_MAX ? 1 : 0;
   ++connection.unanswered;

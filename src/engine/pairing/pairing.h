@@ -45,9 +45,9 @@ class Pairing {
  public:
   // Give it the spans in order, with or without gaps. The result has one entry for each of the replies.
   std::vector<Paired> Add(const Channel& channel, SpanId span);
-  // The same for a span without messages.
-  void AddSilence(SpanId span);
-  // As of the end of the last span. A wait for which `goes_on` returns false is not given again.
+  // The same for a span without messages. Returns false if it follows a gap.
+  bool AddSilence(SpanId span);
+  // As of the end of the last span. A wait for which `goes_on` returns false is not given until its client speaks again.
   void ReviewWaits(absl::FunctionRef<bool(const OpenWait&)> goes_on);
 
  private:

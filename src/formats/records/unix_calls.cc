@@ -52,6 +52,11 @@ void AddUnixCalls(const HostOwners& owners, std::span<const Batch> batches, Host
   }
   std::multimap<uint32_t, OtherTraffic> unlisted;
   for (const auto& [key, socket] : sockets) {
+    uint32_t replies = 0;
+    for (const auto& [server, answers] : socket.servers) replies += answers;
+    const uint32_t answerer = socket.servers.size() == 1 ? socket.servers.begin()->first : kUnknownOwner;
+    for (const auto& [client, messages] : socket.clients)
+      span.unix_writes.push_back({socket.path, client, answerer, messages, replies});
     for (const auto& [server, answers] : socket.servers) {
       const std::vector<ServiceId>& services = span.owners[server].services;
       for (const auto& [client, messages] : socket.clients) {

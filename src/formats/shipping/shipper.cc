@@ -17,6 +17,7 @@ struct Kept {
   SpanId span = 0;
   Sensor sensor = Sensor::kOwners;
   std::shared_ptr<const RouteNames> names;
+  EndedPorts ended;
   std::map<const pb::Recording::Channel*, std::vector<ChannelRecord>> records;
 
   HostSpan Merge() const;
@@ -65,10 +66,15 @@ std::string TimeCalls(const Kept& kept, const HostSpan& merged, Shipper::Timers&
   auto channel = merged.channels.begin();
   const auto& all = kept.names->recording().channels();
   for (int place = 0; place < all.size(); ++place) {
-    if (!kept.records.contains(&all[place])) continue;
-    const Channel& calls = *channel++;
-    const std::pair key(calls.service, merged.owners[calls.owner].services);
-    (*more.mutable_timed())[place] = (timers[key] = std::move(last[key])).Count(calls, kept.span);
+    const pb::Recording::Channel& named = all[place];
+    if (!kept.names->IsTimed(&named)) continue;
+    const std::pair key(named.service(), std::vector(named.callers().begin(), named.callers().end()));
+    CallTimer& timer = timers[key] = std::move(last[key]);
+    if (kept.records.contains(&named)) {
+      (*more.mutable_timed())[place] = timer.Count(*channel++, kept.span, &kept.ended);
+    } else if (pb::Exchanges left = timer.CountSilence(kept.span, &kept.ended); left.ByteSizeLong() > 0) {
+      *(*more.mutable_timed())[place].mutable_exchanges() = std::move(left);
+    }
   }
   return more.SerializeAsString();
 }
@@ -77,13 +83,16 @@ std::string NotesOf(const Kept& kept, Shipper::Timers& timers) {
   pb::AgentNotes notes;
   notes.set_recording(kept.names->bytes() + TimeCalls(kept, kept.Merge(), timers));
   // Without them the detector times the calls that were shipped.
-  return notes.ByteSizeLong() > kMostBytesOfNotes ? "" : notes.SerializeAsString();
+  if (notes.ByteSizeLong() > kMostBytesOfNotes) notes.Clear();
+  pb::EndedPorts& ended = *notes.mutable_ended();
+  for (uint16_t last = 0; const uint16_t port : kept.ended) ended.add_gaps(port - std::exchange(last, port));
+  return notes.SerializeAsString();
 }
 
 }  // namespace
 
 Shipper::Timing Shipper::Ship(SpanId span, Sensor sensor, std::span<const OwnerRecord> owners,
-                              std::vector<ChannelRecord>& channels, Offset watched) {
+                              std::vector<ChannelRecord>& channels, Offset watched, EndedPorts ended) {
   const RouteMaker maker(owners);
   std::vector<KeyedRoute> routes;
   routes.reserve(channels.size());
@@ -92,7 +101,8 @@ Shipper::Timing Shipper::Ship(SpanId span, Sensor sensor, std::span<const OwnerR
   }
   const std::vector<Offset> ends = thinner_.Cut(span, routes, watched);
 
-  const auto kept = std::make_shared<Kept>(Kept{.span = span, .sensor = sensor, .names = thinner_.names()});
+  const auto kept = std::make_shared<Kept>(
+      Kept{.span = span, .sensor = sensor, .names = thinner_.names(), .ended = std::move(ended)});
   size_t next = 0;
   for (ChannelRecord& record : channels) {
     if (!HasRoute(record)) continue;

@@ -24,9 +24,9 @@ class Shipper {
   void SetPlan(const pb::HostPlan& plan) { thinner_.SetPlan(plan); }
   const Thinner& thinner() const { return thinner_; }
 
-  // Thins the `channels`, which number the `owners`. The rest is as for Thinner::Cut().
+  // Thins the `channels`, which number the `owners`. `watched` is as for Thinner::Cut().
   Timing Ship(SpanId span, Sensor sensor, std::span<const OwnerRecord> owners,
-              std::vector<ChannelRecord>& channels, Offset watched = kWholeSpan);
+              std::vector<ChannelRecord>& channels, Offset watched = kWholeSpan, EndedPorts ended = {});
 
  private:
   Thinner thinner_;

@@ -97,8 +97,8 @@ class Shipping : public testing::Test {
     const AgentsWork work(span);
     timed_.clear();
     for (const Channel& channel : span.channels) {
-      if (!channel.inbound && work.TimesOf(channel) != nullptr)
-        timed_[channel.service] = work.TimesOf(channel)->samples();
+      const pb::CallCounts* times = work.TimesOf(channel.service, span.owners[channel.owner].services);
+      if (!channel.inbound && times != nullptr) timed_[channel.service] = times->samples();
     }
     const pb::HostReport report = analyzer_.Analyze(*catalog_, briefing_, span);
     if (!report.has_wishes()) return;

@@ -1,6 +1,7 @@
 #include "questions/api/monitoring.h"
 
 #include "plumbing/base/clock.h"
+#include "questions/monitor/cause.h"
 #include "questions/monitor/edge_metrics.h"
 #include "questions/monitor/health.h"
 #include "questions/monitor/rule_check.h"
@@ -19,7 +20,8 @@ Reply Scrape(Control& control, GraphCache& graphs, const query::Graph& graph, ui
   request.set_limit(most_edges);
   request.set_busiest(true);
   return {monitor::ToPrometheus(graph, monitor::NamedCounts(control, graph, request),
-                                CheckOwnRules(control, graphs, graph, 0)),
+                                CheckOwnRules(control, graphs, graph, 0),
+                                monitor::FindCauses(control, graph, "", monitor::kMetricCauses)),
           "text/plain; version=0.0.4"};
 }
 

@@ -3,6 +3,7 @@
 #include "questions/api/graph_cache.h"
 #include "questions/api/monitoring.h"
 #include "questions/api/route.h"
+#include "questions/monitor/cause.h"
 #include "questions/monitor/edge_metrics.h"
 #include "questions/monitor/health.h"
 #include "questions/monitor/rule_check.h"
@@ -231,6 +232,12 @@ class RouteTable {
         [&control = control_](const Arguments& in, const Graph& graph) {
           return JsonOrCsv(
               in, monitor::FindHealth(control, graph, in.Text("service"), in.Number("limit", kDefaultRows)));
+        });
+    Ask("cause", "The services at the bottom of what is failing or slow now, with the evidence.",
+        {{"service", "Only what this service may wait for."}, kRows, kFormat}, pb::Causes::descriptor(),
+        [&control = control_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(
+              in, monitor::FindCauses(control, graph, in.Text("service"), in.Number("limit", kDefaultRows)));
         });
     Ask("check", "Whether the catalog's rules of what should never happen are kept.", {kRows, kFormat},
         pb::RuleCheck::descriptor(),

@@ -79,13 +79,23 @@ void AddRules(const pb::RuleCheck& check, std::vector<MetricFamily>& families) {
   families.insert(families.end(), {breaches, doubts, unchecked});
 }
 
+void AddCauses(const pb::Causes& causes, std::vector<MetricFamily>& families) {
+  MetricFamily& family = families.emplace_back(MetricFamily{
+      "ripplemap_cause", "A service that `cause` names: 1 and the others that it affects", Gauge});
+  for (const pb::Causes::Cause& cause : causes.causes()) {
+    AddSeries(family, {{"service", cause.service()}, {"change", cause.change()}}).gauge.value =
+        1 + cause.affected_count();
+  }
+}
+
 }  // namespace
 
 std::string ToPrometheus(const query::Graph& graph, const pb::HealthCounts& counts,
-                         const pb::RuleCheck& check) {
+                         const pb::RuleCheck& check, const pb::Causes& causes) {
   std::vector<MetricFamily> families;
   AddEdges(graph, counts, families);
   AddRules(check, families);
+  AddCauses(causes, families);
   return prometheus::TextSerializer().Serialize(families);
 }
 

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "engine/health/call_counts.h"
+#include "engine/health/exchanges.h"
+#include "questions/monitor/change_words.h"
 #include "questions/query/headlines.h"
 #include "questions/query/moment.h"
 #include "questions/query/unknowns.h"
@@ -39,6 +41,15 @@ Figures FiguresOf(const pb::CallCounts& daily) {
     if (const auto seconds = LatencyInSeconds(daily, share)) (figures.*set)(*seconds * 1000);
   }
   return figures;
+}
+
+// These have no need of a name for each call or of every host, so they may be known where the rest is not.
+void AddUnanswered(const pb::Change& change, pb::Health::Edge& edge) {
+  edge.set_change(change.slight() ? "" : NameOf(change.kind()));
+  if (!change.has_now() || change.now().unwatched()) return;
+  edge.mutable_now()->set_unanswered_per_s(change.now().unanswered() / kWindowSeconds);
+  edge.mutable_now()->set_waiting(Waiting(change.now()));
+  edge.mutable_now()->set_oldest_s(change.now().oldest_s());
 }
 
 void AddCells(const Figures& figures, std::vector<report::Cell>& row) {
@@ -102,7 +113,7 @@ pb::HealthCounts NamedCounts(Control& control, const query::Graph& graph, const 
   auto& edges = *counts.mutable_edges();
   const auto unnamed =
       std::remove_if(edges.begin(), edges.end(), [known = graph.catalog().service_count()](const auto& edge) {
-        return edge.callee() >= known || (edge.caller() != kNoService && edge.caller() >= known);
+        return edge.callee() >= known || (edge.caller() < kOutsideClients && edge.caller() >= known);
       });
   edges.erase(unnamed, edges.end());
   return counts;
@@ -125,6 +136,7 @@ pb::Health FindHealth(Control& control, const query::Graph& graph, const std::st
     edge.set_to(graph.name(counted.callee()));
     if (counted.has_now() && HasFigures(counted.now())) *edge.mutable_now() = FiguresOf(counted.now());
     if (counted.has_day() && HasFigures(counted.day())) *edge.mutable_day() = FiguresOf(counted.day());
+    AddUnanswered(counted.change(), edge);
   }
   const auto note_if_any = [&](auto applies, const char* note) {
     if (std::ranges::any_of(health.edges(), applies)) health.add_notes(note);
@@ -149,7 +161,9 @@ pb::Health FindHealth(Control& control, const query::Graph& graph, const std::st
       [](const auto& edge) { return edge.from().empty(); },
       "A row without a caller has the calls of watched hosts that are not known to be one service's.");
   health.add_notes(
-      "A refusal is a connection that failed to open. No payload is read, so errors in replies are not "
+      "A refusal is a connection that failed to open. A goodbye or a one-way message is unanswered too, so "
+      "go "
+      "by the change. No payload is read, so errors in replies are not "
       "seen.");
   return health;
 }
@@ -157,19 +171,35 @@ pb::Health FindHealth(Control& control, const query::Graph& graph, const std::st
 report::Report Describe(const pb::Health& answer) {
   report::Table table = {"Now, and over the day",
                          {"from", "to", "per_s", "refused", "p50_ms", "p99_ms", "day_per_s", "day_refused",
-                          "day_p50_ms", "day_p99_ms"}};
+                          "day_p50_ms", "day_p99_ms", "unanswered", "waiting", "oldest_s", "change"}};
   std::vector<std::string> refusing;
+  std::vector<std::string> hanging;
+  std::vector<std::string> slow;
   for (const pb::Health::Edge& edge : answer.edges()) {
     table.rows.push_back({edge.from(), edge.to()});
     AddCells(edge.now(), table.rows.back());
     AddCells(edge.day(), table.rows.back());
-    if (edge.now().refusals_per_s() > 0 && std::ranges::count(refusing, edge.to()) == 0)
-      refusing.push_back(edge.to());
+    const Figures& now = edge.now();
+    for (const double figure : {now.unanswered_per_s(), now.waiting(), now.oldest_s()})
+      table.rows.back().push_back(report::Number(report::If(now.has_waiting(), figure)));
+    table.rows.back().emplace_back(edge.change());
+    const auto note = [&](bool applies, std::vector<std::string>& names) {
+      if (applies && std::ranges::count(names, edge.to()) == 0) names.push_back(edge.to());
+    };
+    note(now.refusals_per_s() > 0 || edge.change() == NameOf(pb::Change::REFUSED), refusing);
+    note(edge.change() == NameOf(pb::Change::UNANSWERED), hanging);
+    note(edge.change() == NameOf(pb::Change::SLOW), slow);
   }
   report::Report report = {.tables = {std::move(table)},
                            .unknowns = {answer.notes().begin(), answer.notes().end()}};
   if (!refusing.empty())
     report.summary.push_back(fmt::format("Connections to {} are failing.", report::Names(refusing).text));
+  if (!hanging.empty())
+    report.summary.push_back(fmt::format("Requests to {} get no answer.", report::Names(hanging).text));
+  if (!slow.empty())
+    report.summary.push_back(fmt::format("Calls to {} are slower than usual.", report::Names(slow).text));
+  if (!hanging.empty() || !slow.empty())
+    report.summary.emplace_back("`ripplemap cause` finds where that begins.");
   report.summary.push_back(fmt::format(
       "This lists {} of {}{}. Rates are for each second, and the day began at {}.", answer.edges_size(),
       query::Count(answer.edge_count(), "edge"), answer.service().empty() ? "" : " at " + answer.service(),

@@ -144,6 +144,10 @@ void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
 }
 
 void Recorder::AddEnd(const Event& event, const ClockReading& clocks) {
+  if (const std::optional<uint16_t> port = speakers_.End(event.tuple)) {
+    EndedPorts& ended = SpanFor(std::max(clocks.SpanAt(event.time_ns), next_seal_.span)).ended;
+    if (ended.size() < kMaxOpenConnections) ended.push_back(*port);
+  }
   const Endpoints sent = FromWire(event.tuple);
   auto found = flows_.find(sent);
   if (found == flows_.end())
@@ -214,6 +218,7 @@ void Recorder::AddSwap(const Event& event, const ClockReading& clocks) {
 void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
   const SpanId span = clocks.SpanAt(event.time_ns);
   if (span < next_seal_.span) return;
+  speakers_.Add(event);
   const Micros time = clocks.RecordTime(event.time_ns);
   OpenSpan& open = SpanFor(span);
   const Micros origin = open.origin ? *open.origin : OriginOf(span, clocks);
@@ -374,8 +379,11 @@ Shipper::Timing Recorder::WriteOwned(SpanId span) {
     std::ranges::move(options_.other_owners(), std::back_inserter(owners));
   if (!owners.empty()) AddGuests(open.called, options_.is_hosts, owners);
 
-  Shipper::Timing timing = shipper_.Ship(span, options_.sensor, owners, channels,
-                                         span == first_span_ ? SinceFirstRequest(channels) : kWholeSpan);
+  std::ranges::sort(open.ended);
+  open.ended.erase(std::ranges::unique(open.ended).begin(), open.ended.end());
+  const Offset watched = span == first_span_ ? SinceFirstRequest(channels) : kWholeSpan;
+  Shipper::Timing timing =
+      shipper_.Ship(span, options_.sensor, owners, channels, watched, std::move(open.ended));
   open.writer.SetOwners(std::move(owners));
   for (ChannelRecord& channel : channels) {
     const size_t messages = channel.requests.size() + channel.replies.size();

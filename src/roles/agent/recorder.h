@@ -19,6 +19,7 @@
 #include "roles/agent/followed_span.h"
 #include "roles/agent/kernel/bpf/shared.h"
 #include "roles/agent/kernel/open_connections.h"
+#include "roles/agent/last_speakers.h"
 #include "roles/agent/swap_log.h"
 
 namespace ripplemap {
@@ -105,6 +106,7 @@ class Recorder {
     std::vector<MarkedReply> marked_replies;
     std::map<uint32_t, Offset> followed;  // these two have the kernel's owner IDs
     std::vector<CallTrace> traces;
+    EndedPorts ended;  // in any order, and with repeats
   };
   struct Closing {
     PieceWriter writer;
@@ -167,6 +169,7 @@ class Recorder {
   std::map<SpanId, OpenSpan> spans_;
   DoubtedFlows doubted_;
   SwapLog swaps_;
+  LastSpeakers speakers_;
   ChannelLog last_sealed_;  // for its counts
   absl::flat_hash_map<Endpoints, OpenFlow, EndsHash> flows_;
   absl::flat_hash_map<uint32_t, RetiredRefusal> retired_refusals_;  // by sequence number

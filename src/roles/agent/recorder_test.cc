@@ -309,6 +309,35 @@ TEST_F(RecorderTest, TimesAllCallsThoughFewAreShipped) {
   EXPECT_EQ(recording.timed().at(0).thinned_samples(), 0);
 }
 
+TEST_F(RecorderTest, ABusyCallsRequestWaitsThroughSilentSpansUntilItsConnectionEnds) {
+  const ChannelRecord called = {.server = FromWire(kTuple).server, .server_port = kTuple.server_port};
+  pb::Recording recording;
+  recording.add_timed_services(0);
+  recording.add_channels()->set_service(1);
+  recording.mutable_channels(0)->add_keys(KeyedRouteOf(called, 0).keys.wide);
+  pb::HostPlan plan;
+  plan.add_recording(recording.SerializeAsString());
+  Sealed(kSpan - 1);
+  recorder_.SetPlan(plan);
+  Tuple answered = kTuple;
+  ++answered.client_port;
+  for (const uint8_t kind : {kEventRequest, kEventReply})
+    recorder_.Add({.time_ns = Stamp(kind), .tuple = answered, .kind = kind, .side = kSideOutbound}, clocks_);
+  Call(kSecond, /*owner=*/0);
+  End(2 * kSpanLength, answered);
+  End(2 * kSpanLength, kBackwards);
+  for (int span = 0; span < 4; ++span) recorder_.SealNext();
+
+  pb::AgentNotes notes;
+  ASSERT_TRUE(notes.ParseFromString(batches_.end()[-2].notes) &&
+              recording.ParseFromString(notes.recording()));
+  EXPECT_EQ(recording.timed().at(0).exchanges().oldest_s(), 9);
+  ASSERT_TRUE(notes.ParseFromString(batches_.back().notes) && recording.ParseFromString(notes.recording()));
+  EXPECT_EQ(recording.timed().at(0).exchanges().unanswered(), 1);
+  ASSERT_EQ(notes.ended().gaps_size(), 1);
+  EXPECT_EQ(notes.ended().gaps(0), kTuple.client_port);
+}
+
 TEST_F(RecorderTest, OnlyTheSpanInWhichItStartedIsIncomplete) {
   EXPECT_TRUE(Sealed(kSpan - 1).header.seal->lossy());
   EXPECT_FALSE(recorder_.SealIsDue(At(kSpanLength + SealDelay("host") - 1)));

@@ -6,6 +6,7 @@ import { action, heading, joined } from "./parts";
 import { enterView, leaveView } from "./place";
 import { searchBox } from "./search";
 import { blastRadiusView, questionForm } from "./views/blast_radius";
+import { causeView } from "./views/cause";
 import { changesView } from "./views/changes";
 import { coverageView } from "./views/coverage";
 import { criticalView } from "./views/critical";
@@ -24,6 +25,7 @@ const VIEWS = new Map<string, Viewer>([
   ["service", serviceView],
   ["blast-radius", blastRadiusView],
   ["health", healthView],
+  ["cause", causeView],
   ["outside", outsideView],
   ["why", whyView],
   ["changes", changesView],
@@ -32,8 +34,8 @@ const VIEWS = new Map<string, Viewer>([
   ["experiments", experimentsView],
 ]);
 const TABS = {
-  "": "Overview", critical: "Ranking", "blast-radius": "What if", health: "Health", outside: "Outside", changes: "Changes", coverage: "Coverage",
-  perimeter: "Perimeters", experiments: "Experiments",
+  "": "Overview", critical: "Ranking", "blast-radius": "What if", health: "Health", cause: "Cause",
+  outside: "Outside", changes: "Changes", coverage: "Coverage", perimeter: "Perimeters", experiments: "Experiments",
 };
 
 const RETRY_MS = 3000;

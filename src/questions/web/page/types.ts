@@ -1,4 +1,5 @@
 // The parts of the API's answers that the page reads. proto/answers.proto defines them.
+import type { Causes } from "./views/cause";
 
 export interface Interval { low: number; high?: number }
 export interface Gain { gain?: number; gain_low?: number; gain_high?: number }
@@ -44,7 +45,10 @@ export interface Rank {
   requests_per_s?: number; caller_count: number; callee_count: number; group: string; down_count: number; down: string[];
   words: { users_per_s: string; runs_on: string };
 }
-export interface Figures { requests_per_s?: number; refusals_per_s?: number; p50_ms?: number; p99_ms?: number }
+export interface Figures {
+  requests_per_s?: number; refusals_per_s?: number; p50_ms?: number; p99_ms?: number;
+  unanswered_per_s?: number; waiting?: number; oldest_s?: number;
+}
 interface Breach { from: string; to: string; basis: string; path: string[] }
 interface Answer { version: number; unknowns: Gaps }
 
@@ -96,7 +100,8 @@ export interface Answers {
     services_removed: string[]; counts: Record<string, number>; unknowns: Gaps; summary: string[];
     changes: { change: string; from: string; to: string; kind: string; experiment: string; detail: string }[];
   };
-  health: { edges: { from: string; to: string; now?: Figures; day?: Figures }[]; edge_count: number; notes: string[] };
+  cause: Causes;
+  health: { edges: { from: string; to: string; change: string; now?: Figures; day?: Figures }[]; edge_count: number; notes: string[] };
   check: {
     version: number; notes: string[];
     rules: {

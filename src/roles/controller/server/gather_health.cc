@@ -24,6 +24,9 @@ pb::HealthCounts JoinHealth(const pb::HealthRequest& request, pb::ShardsHealth a
   for (pb::ShardsHealth::Part& part : parts) {
     if (part.term() != parts[0].term() || !shards.insert(part.shard()).second) continue;
     joined.set_edge_count(joined.edge_count() + part.counts().edge_count());
+    joined.set_judged_edges(joined.judged_edges() + part.counts().judged_edges());
+    joined.set_young_edges(joined.young_edges() + part.counts().young_edges());
+    joined.set_unheard_edges(joined.unheard_edges() + part.counts().unheard_edges());
     joined.set_day_start_us(std::max(joined.day_start_us(), part.counts().day_start_us()));
     for (auto& edge : *part.mutable_counts()->mutable_edges()) *joined.add_edges() = std::move(edge);
   }

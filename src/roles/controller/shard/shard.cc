@@ -112,8 +112,10 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
       try {
         if (!report.ParseFromArray(share.data(), static_cast<int>(share.size())))
           throw Error("it is malformed");
-        if (mapper_->Absorb(report) && report.has_health())
-          health_->Add(report.host(), report.health(), mapper_->LastHeard(report.host()));
+        if (!mapper_->Absorb(report)) continue;
+        const Micros heard = mapper_->LastHeard(report.host());
+        if (report.has_health()) health_->Add(report.host(), report.health(), heard);
+        if (report.has_window()) health_->Add(report.host(), report.window(), heard);
       } catch (const Error& error) {
         metrics_.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
         LogWarning("report refused",

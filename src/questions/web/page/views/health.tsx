@@ -18,6 +18,11 @@ function figure(title: string, field: keyof Figures, unit: string): Column<Edge>
   return [title, ({ now, day }) => [text(now), <span class="more"> ({text(day)})</span>], "number"];
 }
 
+function unanswered({ unanswered_per_s, waiting = 0, oldest_s = 0 }: Figures = {}): string {
+  if (unanswered_per_s === undefined) return "unknown";
+  return `${number(unanswered_per_s)}/s${waiting > 0 ? `, and ${number(waiting)} waiting for up to ${number(oldest_s)} s` : ""}`;
+}
+
 /** Of one service's edges, or of all. A saved map has none. */
 export async function healthCard(service?: string): Promise<() => Child> {
   const health = await get("health", { service, limit: MOST_ROWS }).catch((failure: Failure) => failure);
@@ -26,9 +31,10 @@ export async function healthCard(service?: string): Promise<() => Child> {
     ["Each figure is of now, and the one in brackets is of the last day.", ...health.notes].map((note) => <p class="more">{note}</p>),
     table(health.edges, [
       ["From", (edge) => (edge.from ? serviceLink(edge.from) : "other clients")],
-      ["To", (edge) => [serviceLink(edge.to), Boolean(edge.now?.refusals_per_s) && badge("refusing")]],
+      ["To", (edge) => [serviceLink(edge.to), edge.change ? badge(edge.change) : Boolean(edge.now?.refusals_per_s) && badge("refusing")]],
       figure("Requests", "requests_per_s", "/s"),
       figure("Refusals", "refusals_per_s", "/s"),
+      ["Unanswered", ({ now }) => unanswered(now), "number"],
       figure("Median", "p50_ms", " ms"),
       figure("99th percentile", "p99_ms", " ms"),
     ], { total: health.edge_count }));

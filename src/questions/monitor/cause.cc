@@ -1,0 +1,236 @@
+#include "questions/monitor/cause.h"
+
+#include <absl/strings/str_join.h>
+#include <google/protobuf/util/time_util.h>
+
+#include <algorithm>
+
+#include "engine/health/change.h"
+#include "engine/health/exchanges.h"
+#include "questions/monitor/cause_search.h"
+#include "questions/monitor/change_words.h"
+#include "questions/monitor/health.h"
+#include "questions/query/call_path.h"
+#include "questions/query/headlines.h"
+#include "questions/query/moment.h"
+#include "questions/query/spread.h"
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::monitor {
+namespace {
+
+using query::Count;
+using query::Graph;
+
+constexpr size_t kNamesShown = 5;
+constexpr int kMostPathsSought = 10;
+
+std::string FirstOf(const std::vector<std::string>& names) {
+  return query::FirstOf(names, names.size(), kNamesShown);
+}
+
+pb::HealthCounts EdgesAround(Control& control, const Graph& graph, std::span<const ServiceId> services) {
+  pb::HealthRequest request;
+  request.mutable_around()->Assign(services.begin(), services.end());
+  request.set_limit(kMaxHealthEdges);
+  return services.empty() ? pb::HealthCounts() : NamedCounts(control, graph, request);
+}
+
+// Keeps the culprits whose changed calls the service makes, or may wait for.
+void KeepThoseBelow(const Graph& graph, ServiceId asked, std::vector<Culprit>& culprits) {
+  if (culprits.empty()) return;
+  std::vector<double> shares(graph.size());
+  shares[asked] = 1;
+  const query::Spread spread(graph, {.shares = shares, .towards = query::Towards::kCallees});
+  const auto is_below = [&](ServiceId id) { return id == asked || spread.MayWait(id); };
+  std::erase_if(culprits, [&](const Culprit& culprit) {
+    if (culprit.service == asked || (culprit.kind == pb::Change::STOPPED && is_below(culprit.service)))
+      return false;
+    return std::ranges::none_of(culprit.affected, is_below, &std::pair<ServiceId, ServiceId>::first);
+  });
+}
+
+std::vector<ServiceId> PathTo(const Culprit& culprit, ServiceId top) {
+  const absl::flat_hash_map<ServiceId, ServiceId> next(culprit.affected.begin(), culprit.affected.end());
+  std::vector<ServiceId> path = {top};
+  while (next.contains(path.back())) path.push_back(next.at(path.back()));
+  return path.back() == culprit.service ? path : std::vector<ServiceId>();
+}
+
+const char* BasisOf(const query::Call* step) {
+  if (step == nullptr) return "unknown";
+  return step->measured() || step->implied ? "proved"
+         : step->traced                    ? "traced"
+         : step->no_delay                  ? "none"
+                                           : "unknown";
+}
+
+void Describe(const Graph& graph, const Culprit& culprit, uint32_t limit, pb::Causes::Cause& cause) {
+  cause.set_service(graph.name(culprit.service));
+  cause.set_change(NameOf(culprit.kind));
+  *cause.mutable_since() = google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(
+      culprit.evidence.front()->change().since_us());
+  cause.set_affected_count(culprit.affected.size());
+  for (size_t i = 0; i < std::min<size_t>(culprit.affected.size(), limit); ++i)
+    cause.add_affected(graph.name(culprit.affected[i].first));
+  cause.set_own_evidence_count(culprit.own_evidence);
+  for (size_t i = 0; i < std::min<size_t>(culprit.evidence.size(), limit); ++i) {
+    const ChangedEdge& edge = *culprit.evidence[i];
+    pb::Causes::Evidence& evidence = *cause.add_evidence();
+    if (edge.caller() < kOutsideClients) evidence.set_from(graph.name(edge.caller()));
+    evidence.set_to(graph.name(edge.callee()));
+    evidence.set_change(NameOf(edge.change().kind()));
+    evidence.set_basis(BasisOf(FindStep(graph, edge.caller(), edge.callee())));
+    evidence.set_text(FiguresOf(edge.change()));
+    evidence.set_share(edge.change().share());
+  }
+}
+
+std::string WhatAils(const Culprit& culprit) {
+  switch (culprit.kind) {
+    case pb::Change::REFUSED:
+      return "connections to it have failed";
+    case pb::Change::UNANSWERED:
+      return "it has left requests unanswered";
+    case pb::Change::SLOW:
+      return "it has been slow";
+    default:
+      return culprit.affected.empty() ? "it has made no calls" : "its caller has got no call through to it";
+  }
+}
+
+// What the unchanged edges around the first culprit add, for or against.
+void Weigh(const Graph& graph, const Culprit& first, const pb::HealthCounts& around, pb::Causes& answer) {
+  std::vector<std::string> served;
+  std::vector<std::string> untimed;
+  for (const ChangedEdge& edge : around.edges()) {
+    const pb::Change& change = edge.change();
+    if (edge.caller() == first.service && change.unix_socket()) untimed.push_back(graph.name(edge.callee()));
+    if (edge.callee() == first.service && edge.caller() < kOutsideClients &&
+        change.kind() == pb::Change::NONE &&
+        Answers(change.now()) >= std::max(Answers(change.usual()) / 2, kWindowSeconds))
+      served.push_back(graph.name(edge.caller()));
+  }
+  if (first.kind == pb::Change::STOPPED) return;
+  if (!served.empty()) {
+    answer.add_summary(
+        fmt::format("It answers {} as usual, so only some of its instances, requests or network "
+                    "paths may be at fault.",
+                    FirstOf(served)));
+  }
+  if (!untimed.empty() && first.kind != pb::Change::REFUSED) {
+    answer.add_summary(
+        fmt::format("Its calls to {} go over Unix sockets and are not timed, so the fault may lie there.",
+                    FirstOf(untimed)));
+  }
+}
+
+void Summarize(const Graph& graph, const std::vector<Culprit>& culprits, pb::Causes& answer) {
+  const Culprit& first = culprits.front();
+  pb::Causes::Cause one;
+  Describe(graph, first, 1, one);
+  answer.add_summary(fmt::format("The likeliest cause is {}: {} since about {}.", one.service(),
+                                 WhatAils(first), query::TimeText(one.since())));
+  std::vector<std::string> affected;
+  for (const bool entry : {true, false}) {
+    for (const auto& [id, next] : first.affected) {
+      if (graph.IsEntryPoint(id) == entry)
+        affected.push_back(graph.name(id) + (entry ? " (an entry point)" : ""));
+    }
+  }
+  if (!affected.empty()) answer.add_summary(fmt::format("It affects {}.", FirstOf(affected)));
+  std::vector<std::string> others;
+  for (size_t i = 1; i < culprits.size(); ++i) others.push_back(graph.name(culprits[i].service));
+  if (!others.empty())
+    answer.add_summary(fmt::format("It does not account for the changes at {}.", FirstOf(others)));
+}
+
+void AddNotes(const Graph& graph, const pb::HealthCounts& changed, bool stops_unread, pb::Causes& answer) {
+  std::vector<std::string> gaps;
+  if (changed.shards_missing() > 0) gaps.emplace_back("the edges of a controller that is out of reach");
+  std::vector<std::string> silent(graph.map().silent_hosts().begin(), graph.map().silent_hosts().end());
+  if (!silent.empty()) {
+    gaps.push_back(fmt::format("the calls of {} ({})", Count(silent.size(), "silent host"), FirstOf(silent)));
+  } else if (changed.unheard_edges() > 0) {
+    gaps.push_back(Count(changed.unheard_edges(), "edge") + " with no recent records");
+  }
+  if (changed.young_edges() > 0)
+    gaps.push_back(Count(changed.young_edges(), "edge") + " with under two minutes of past");
+  if (changed.edge_count() > kMaxHealthEdges)
+    gaps.push_back(fmt::format("the {} edges that changed least", changed.edge_count() - kMaxHealthEdges));
+  if (stops_unread) gaps.emplace_back("the calls that have stopped, which are too many");
+  gaps.emplace_back("errors inside replies");
+  answer.add_notes(
+      fmt::format("Not judged: {}; and servers outside the catalog.", absl::StrJoin(gaps, "; ")));
+  answer.add_notes("A service that waits for an outside server, a disk or a lock is named itself.");
+  answer.add_notes("Of two faults on one path, only the deeper one is named.");
+  answer.add_notes(
+      "A change shows within about 40 s. One that lasts for an hour becomes usual, unless nothing answers.");
+}
+
+}  // namespace
+
+pb::Causes FindCauses(Control& control, const Graph& graph, const std::string& service, uint32_t limit) {
+  const ServiceId asked = service.empty() ? kNoService : graph.Require(service);
+  pb::HealthRequest request;
+  request.set_changed(true);
+  request.set_limit(kMaxHealthEdges);
+  const pb::HealthCounts changed = NamedCounts(control, graph, request);
+  const CauseSearch search(graph, changed);
+  pb::HealthCounts around = EdgesAround(control, graph, search.MayHaveStopped());
+  const bool stops_unread = around.edge_count() > kMaxHealthEdges || around.shards_missing() > 0;
+  if (stops_unread) around.Clear();
+  std::vector<Culprit> culprits = search.Find(around);
+  if (asked != kNoService) KeepThoseBelow(graph, asked, culprits);
+
+  pb::Causes answer;
+  answer.set_version(graph.map().version());
+  answer.set_service(service);
+  answer.set_cause_count(culprits.size());
+  answer.set_judged_edge_count(changed.judged_edges());
+  for (size_t i = 0; i < std::min<size_t>(culprits.size(), limit); ++i) {
+    const Culprit& culprit = culprits[i];
+    pb::Causes::Cause& cause = *answer.add_causes();
+    Describe(graph, culprit, limit, cause);
+    const ServiceId furthest = culprit.affected.empty() ? culprit.service : culprit.affected.back().first;
+    std::vector<ServiceId> path = PathTo(culprit, asked == kNoService ? furthest : asked);
+    if (path.empty() && i < kMostPathsSought)
+      path = query::ShortestCallPath(graph, asked, culprit.service, query::Standing::kSeen);
+    for (const ServiceId id : path) cause.add_path(graph.name(id));
+  }
+  if (!culprits.empty()) {
+    Summarize(graph, culprits, answer);
+    Weigh(graph, culprits[0], EdgesAround(control, graph, {&culprits[0].service, 1}), answer);
+  } else if (changed.judged_edges() == 0) {
+    answer.add_summary("No cause can be named: no call has both two minutes of past and recent records.");
+  } else {
+    answer.add_summary(fmt::format("No call {}is failing or much slower than in its own past.",
+                                   service.empty() ? "" : fmt::format("at or below {} ", service)));
+  }
+  AddNotes(graph, changed, stops_unread, answer);
+  return answer;
+}
+
+report::Report Describe(const pb::Causes& answer) {
+  const std::vector<std::string> columns = {"cause", "from", "to", "change", "wait", "evidence"};
+  report::Table causes = {"Causes, the likeliest first", {"cause", "change", "since", "affected", "path"}};
+  report::Table own = {"Evidence", columns};
+  report::Table above = {.title = "Changes that they account for", .columns = columns, .detail = true};
+  for (const pb::Causes::Cause& cause : answer.causes()) {
+    causes.rows.push_back({cause.service(), cause.change(), query::TimeText(cause.since()),
+                           std::to_string(cause.affected_count()), absl::StrJoin(cause.path(), " -> ")});
+    for (uint32_t place = 0; const pb::Causes::Evidence& edge : cause.evidence()) {
+      (place++ < cause.own_evidence_count() ? own : above)
+          .rows.push_back({cause.service(), edge.from().empty() ? "(other clients)" : edge.from(), edge.to(),
+                           edge.change(), edge.basis(), edge.text()});
+    }
+  }
+  if (std::cmp_less(answer.causes_size(), answer.cause_count()))
+    causes.notes.push_back(
+        fmt::format("{} of {}. --all lists the rest.", answer.causes_size(), answer.cause_count()));
+  return {.summary = {answer.summary().begin(), answer.summary().end()},
+          .tables = {std::move(causes), std::move(own), std::move(above)},
+          .unknowns = {answer.notes().begin(), answer.notes().end()}};
+}
+
+}  // namespace ripplemap::monitor
