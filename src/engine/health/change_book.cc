@@ -81,8 +81,8 @@ void ChangeBook::JudgeIfDue(Edge& edge) {
 
 void ChangeBook::Judge(pb::Exchanges now, Micros until, bool all_heard, Edge& edge) {
   pb::Change& change = edge.change;
-  const bool surely_failing =
-      IsFailing(change) && (change.windows() >= kWindowsToConfirm || change.now().replies() == 0);
+  const bool surely_failing = IsFailing(change) && IsSteady(change) &&
+                              (change.windows() >= kWindowsToConfirm || change.now().replies() == 0);
   const pb::Change::Kind last = change.kind();
   *change.mutable_now() = std::move(now);
   const bool idle = IsIdle(change);

@@ -3,7 +3,8 @@
 // Invariants:
 // - The past is made of calm windows only, so an incident doesn't hide the next one. A change that lasts
 //   becomes the edge's new past, unless its server still answers nothing.
-// - A failure ends with an answer or a new request that fares well. Mere silence doesn't end it for ten
+// - A steady edge's failure ends with an answer or a new request that fares well. Mere silence doesn't end it
+// for ten
 //   minutes, since a client may have backed off or have no connection left.
 // - An edge's shares and waits are judged from whichever of its hosts report. It has stopped only if all do.
 #pragma once

@@ -213,6 +213,12 @@ TEST_F(ChangeTest, OnlySteadyCallsStopAndASilentHostTellsNothing) {
     Pass(5 * kWindow);
     ASSERT_EQ(kind(), pb::Change::NONE);
   }
+  span_.refusals[kCallee] = 50;
+  Pass(kWindow);
+  EXPECT_EQ(kind(), pb::Change::REFUSED);
+  span_.refusals.clear();
+  Pass(kWindow);
+  EXPECT_EQ(kind(), pb::Change::NONE) << "its silence is usual";
 }
 
 TEST_F(ChangeTest, ThePastSurvivesAFailover) {

@@ -57,14 +57,6 @@ std::vector<ServiceId> PathTo(const Culprit& culprit, ServiceId top) {
   return path.back() == culprit.service ? path : std::vector<ServiceId>();
 }
 
-const char* BasisOf(const query::Call* step) {
-  if (step == nullptr) return "unknown";
-  return step->measured() || step->implied ? "proved"
-         : step->traced                    ? "traced"
-         : step->no_delay                  ? "none"
-                                           : "unknown";
-}
-
 void Describe(const Graph& graph, const Culprit& culprit, uint32_t limit, pb::Causes::Cause& cause) {
   cause.set_service(graph.name(culprit.service));
   cause.set_change(NameOf(culprit.kind));
@@ -80,7 +72,7 @@ void Describe(const Graph& graph, const Culprit& culprit, uint32_t limit, pb::Ca
     if (edge.caller() < kOutsideClients) evidence.set_from(graph.name(edge.caller()));
     evidence.set_to(graph.name(edge.callee()));
     evidence.set_change(NameOf(edge.change().kind()));
-    evidence.set_basis(BasisOf(FindStep(graph, edge.caller(), edge.callee())));
+    evidence.set_basis(BasisOfWait(FindStep(graph, edge.caller(), edge.callee())));
     evidence.set_text(FiguresOf(edge.change()));
     evidence.set_share(edge.change().share());
   }

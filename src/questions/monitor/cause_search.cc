@@ -47,8 +47,10 @@ bool IsConfirmed(const ChangedEdge* edge) { return edge->change().windows() >= k
 
 // How many more requests are waiting at a time.
 double AddedWaiting(const pb::Change& change) {
-  const double usual_s = MeanWaitInSeconds(change.usual()) * Answers(change.now());
-  return std::max(change.now().waited_s() - usual_s, 0.0) / kWindowSeconds + change.overdue();
+  const double added_s = std::max(MeanWaitInSeconds(change.now()) - MeanWaitInSeconds(change.usual()), 0.0);
+  // Requests that overlap on a connection share one wait.
+  return added_s * std::max<double>(Answers(change.now()), change.now().requests()) / kWindowSeconds +
+         change.overdue();
 }
 
 // What a service's own calls must add to account for the trouble of those to it.

@@ -131,6 +131,14 @@ TEST_F(CauseTest, ACalleeThatTiesUpWorkersAccountsForAQueue) {
   EXPECT_THAT(Named(), ElementsAre("db"));
 }
 
+TEST_F(CauseTest, RequestsThatShareAConnectionAllWait) {
+  Slow("web", "api", 100);
+  pb::Exchanges& now = *Slow("api", "db", 40).mutable_now();
+  now.set_answered(0, 50);
+  now.set_waited_s(2);
+  EXPECT_THAT(Named(), ElementsAre("db"));
+}
+
 TEST_F(CauseTest, ACallThatNoAnswerWaitsForAccountsOnlyByTheWorkersThatItHolds) {
   Slow("web", "api", 100);
   pb::Change& below = Edge("api", "mail", kRefused);

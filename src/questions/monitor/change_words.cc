@@ -39,6 +39,12 @@ std::string NameOf(pb::Change::Kind kind) {
   return pb::Change::Kind_IsValid(kind) ? kNames[kind] : "";
 }
 
+std::string BasisOfWait(const query::Call* step) {
+  if (step == nullptr) return "unknown";
+  if (step->measured() || step->implied) return "proved";
+  return step->traced ? "traced" : step->no_delay ? "none" : "unknown";
+}
+
 std::string FiguresOf(const pb::Change& change) {
   const pb::Exchanges& now = change.now();
   const pb::Exchanges& usual = change.usual();
