@@ -36,6 +36,26 @@ pb::HealthCounts EdgesAround(Control& control, const Graph& graph, std::span<con
   return services.empty() ? pb::HealthCounts() : NamedCounts(control, graph, request);
 }
 
+// An edge's failure outlasts its last call. That is no evidence once its server answers others.
+void DropOldFailures(Control& control, const Graph& graph, pb::HealthCounts& changed) {
+  const auto is_old = [](const ChangedEdge& edge) {
+    const pb::Exchanges& now = edge.change().now();
+    return IsFailing(edge.change()) && Messages(now) + now.refusals() + now.unanswered() + Waiting(now) == 0;
+  };
+  std::vector<ServiceId> servers;
+  for (const ChangedEdge& edge : changed.edges()) {
+    if (is_old(edge)) servers.push_back(edge.callee());
+  }
+  const pb::HealthCounts around = EdgesAround(control, graph, servers);
+  query::ServiceSet answers(graph.size());
+  for (const ChangedEdge& edge : around.edges()) {
+    if (!IsFailing(edge.change()) && edge.change().now().replies() > 0) answers[edge.callee()] = true;
+  }
+  for (ChangedEdge& edge : *changed.mutable_edges()) {
+    if (is_old(edge) && answers[edge.callee()]) edge.mutable_change()->clear_kind();
+  }
+}
+
 // Keeps the culprits whose changed calls the service makes, or may wait for.
 void KeepThoseBelow(const Graph& graph, ServiceId asked, std::vector<Culprit>& culprits) {
   if (culprits.empty()) return;
@@ -167,7 +187,8 @@ pb::Causes FindCauses(Control& control, const Graph& graph, const std::string& s
   pb::HealthRequest request;
   request.set_changed(true);
   request.set_limit(kMaxHealthEdges);
-  const pb::HealthCounts changed = NamedCounts(control, graph, request);
+  pb::HealthCounts changed = NamedCounts(control, graph, request);
+  DropOldFailures(control, graph, changed);
   const CauseSearch search(graph, changed);
   pb::HealthCounts around = EdgesAround(control, graph, search.MayHaveStopped());
   const bool stops_unread = around.edge_count() > kMaxHealthEdges || around.shards_missing() > 0;
@@ -217,9 +238,7 @@ report::Report Describe(const pb::Causes& answer) {
                            edge.change(), edge.basis(), edge.text()});
     }
   }
-  if (std::cmp_less(answer.causes_size(), answer.cause_count()))
-    causes.notes.push_back(
-        fmt::format("{} of {}. --all lists the rest.", answer.causes_size(), answer.cause_count()));
+  report::NoteCut(answer.cause_count(), causes);
   return {.summary = {answer.summary().begin(), answer.summary().end()},
           .tables = {std::move(causes), std::move(own), std::move(above)},
           .unknowns = {answer.notes().begin(), answer.notes().end()}};

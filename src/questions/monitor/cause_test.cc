@@ -148,6 +148,13 @@ TEST_F(CauseTest, ACallThatNoAnswerWaitsForAccountsOnlyByTheWorkersThatItHolds) 
   EXPECT_THAT(Named(), ElementsAre("mail"));
 }
 
+TEST_F(CauseTest, AFailureWithNoCallSinceCountsUntilTheServerAnswersAnother) {
+  Edge("api", "db", kRefused).mutable_now()->Clear();
+  EXPECT_THAT(Named(), ElementsAre("db"));
+  Edge("batch", "db").mutable_now()->set_replies(100);
+  EXPECT_THAT(Named(), IsEmpty());
+}
+
 TEST_F(CauseTest, OneWindowNamesNobody) {
   Edge("api", "db", kRefused).set_windows(1);
   EXPECT_THAT(Named(), IsEmpty());

@@ -172,6 +172,7 @@ report::Report Describe(const pb::Health& answer) {
   report::Table table = {"Now, and over the day",
                          {"from", "to", "per_s", "refused", "p50_ms", "p99_ms", "day_per_s", "day_refused",
                           "day_p50_ms", "day_p99_ms", "unanswered", "waiting", "oldest_s", "change"}};
+  table.detail_columns = {"day_refused", "day_p99_ms"};
   std::vector<std::string> refusing;
   std::vector<std::string> hanging;
   std::vector<std::string> slow;
