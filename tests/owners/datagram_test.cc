@@ -176,14 +176,14 @@ TEST_F(DatagramTest, ANameServersAnswerToALowPortIsNot) {
 
 // Its queries seem to be for no socket. It is remembered as new, as is one that gets a dead socket's address.
 TEST_F(DatagramTest, ANewNameServerBehindNatAnswers) {
-  ShellIn(kHost, "ip addr add 10.77.0.1/32 dev lo");
-  AddNatRule("prerouting", "ip daddr 10.9.0.2 udp dport 53 dnat ip to 10.77.0.1:53");
+  ShellIn(kHost, "ip addr add 10.76.0.1/32 dev lo");
+  AddNatRule("prerouting", "ip daddr 10.9.0.2 udp dport 53 dnat ip to 10.76.0.1:53");
   StartAgent();
   PretendLongAttached();
   ripplemesh::VisitNode(kHost, [&] { here_ = Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)); });
   port_ = 53;
   const sockaddr_in inner = {
-      .sin_family = AF_INET, .sin_port = htons(port_), .sin_addr = {inet_addr("10.77.0.1")}};
+      .sin_family = AF_INET, .sin_port = htons(port_), .sin_addr = {inet_addr("10.76.0.1")}};
   ASSERT_EQ(bind(here_.get(), reinterpret_cast<const sockaddr*>(&inner), sizeof inner), 0);
   Send(here_, TestNetwork::kClientV4, 53);
   WatchFor(0);
