@@ -64,29 +64,49 @@ GainFlow::GainFlow(const CallGraph& graph, const Catalog& catalog, ServiceId fro
       catalog_(catalog),
       from_(from),
       requests_per_span_(graph.PerSpan(from, graph.node(from).requests, catalog)) {
-  Order(from);
-  std::ranges::reverse(order_);
-  int spare = kSparePasses;
-  for (int pass = 0; spare > 0 && pass < kMostPasses; ++pass) {
-    bool grown = false;
-    for (const ServiceId id : order_) grown |= Pass(id);
-    spare -= grown ? 0 : 1;
+  std::vector<ServiceId> unplaced;
+  Search(from, unplaced);
+  for (auto cycle = cycles_.rbegin(); cycle != cycles_.rend(); ++cycle) {
+    Settle(*cycle);
+    for (const ServiceId id : *cycle) FindHiddenWays(id);
   }
-  all_hidden_ |= spare > 0;
-  FindHiddenWays();
 }
 
-void GainFlow::Order(ServiceId id) {
-  into_.try_emplace(id);
+uint32_t GainFlow::Search(ServiceId id, std::vector<ServiceId>& unplaced) {
+  const auto met = static_cast<uint32_t>(into_.size());
+  const auto first = std::ssize(unplaced);
+  into_[id].met = met;
+  uint32_t least = met;
   for (const auto& [callee, link] : graph_.node(id).callees) {
-    if (callee == kNoService || !graph_.IsLate(link.made) || into_.contains(callee)) continue;
-    if (into_.size() < CallGraph::kMostReached) {
-      Order(callee);
+    if (callee == kNoService || !graph_.IsLate(link.made)) continue;
+    if (const auto known = into_.find(callee); known != into_.end()) {
+      if (!known->second.placed) least = std::min(least, known->second.met);
+    } else if (into_.size() < CallGraph::kMostReached) {
+      least = std::min(least, Search(callee, unplaced));
     } else {
       all_hidden_ = true;
     }
   }
-  order_.push_back(id);
+  unplaced.push_back(id);
+  if (least < met) return least;
+  for (const ServiceId member : cycles_.emplace_back(unplaced.rbegin(), unplaced.rend() - first))
+    into_[member].placed = true;
+  unplaced.resize(first);
+  return least;
+}
+
+void GainFlow::Settle(std::span<const ServiceId> cycle) {
+  if (cycle.size() == 1 && !graph_.node(cycle[0]).callees.contains(cycle[0])) {
+    Pass(cycle[0]);
+    return;
+  }
+  int spare = kSparePasses;
+  for (int pass = 0; spare > 0 && pass < kMostPasses; ++pass) {
+    bool grown = false;
+    for (const ServiceId id : cycle) grown |= Pass(id);
+    spare -= grown ? 0 : 1;
+  }
+  all_hidden_ |= spare > 0;
 }
 
 double GainFlow::ForEachRequest(ServiceId id, double count) const {
@@ -94,23 +114,34 @@ double GainFlow::ForEachRequest(ServiceId id, double count) const {
 }
 
 bool GainFlow::Pass(ServiceId id) {
+  const Node& node = graph_.node(id);
+  if (node.callees.empty()) return false;
+  const double for_each_request = ForEachRequest(id, 1);
+  const double all_requests = id == from_ ? 1 : for_each_request * node.requests;
+  groups_.clear();
+  if (id == from_) groups_.push_back({{1, 1, 1, true, 1, 1}, &node.all, 1});
+  for (const auto& [client, inflow] : into_.at(id).inflows) {
+    const Sample* sample = SampleOf(node, client);
+    groups_.push_back(sample != nullptr
+                          ? Group{inflow.flow, sample, inflow.all * sample->requests / sample->own}
+                          : Group{inflow.flow, &node.all, all_requests});
+  }
   bool grown = false;
-  for (const auto& [callee, link] : graph_.node(id).callees) {
-    const auto inflows = into_.find(callee);
-    if (inflows == into_.end() || !graph_.IsLate(link.made)) continue;
-    const Inflow next = {.flow = Through(id, callee, link),
-                         .all = ForEachRequest(id, link.waits),
+  for (const auto& [callee, link] : node.callees) {
+    const auto reached = into_.find(callee);
+    if (reached == into_.end() || !graph_.IsLate(link.made)) continue;
+    const Inflow next = {.flow = Through(node, id == from_, all_requests, callee, link),
+                         .all = for_each_request * link.waits,
                          .messages = link.calls > 0 ? link.messages / link.calls : 1};
-    const Flow last = std::exchange(inflows->second[id], next).flow;
+    const Flow last = std::exchange(reached->second.inflows[id], next).flow;
     grown |= next.flow.estimate > kSettled * last.estimate || next.flow.seen != last.seen;
   }
   return grown;
 }
 
-GainFlow::Flow GainFlow::Through(ServiceId id, ServiceId callee, const Link& link) const {
-  const Node& node = graph_.node(id);
+GainFlow::Flow GainFlow::Through(const Node& node, bool is_first, double all_requests, ServiceId callee,
+                                 const Link& link) const {
   const double requests = std::max<double>(node.requests, 1);
-  const double all_requests = id == from_ ? 1 : ForEachRequest(id, node.requests);
   const bool is_counted = node.requests >= 1 && !graph_.IsLate(link.uncounted);
   const double counted = is_counted ? link.calls / requests : 0;
   const double most_counted = kDriftOfMix * counted + (kSpreads * std::sqrt(link.calls) + 2) / requests;
@@ -124,11 +155,11 @@ GainFlow::Flow GainFlow::Through(ServiceId id, ServiceId callee, const Link& lin
 
   Flow in;
   Flow out;
-  // The followed requests are `some` of a group, which has `group` for each request of `from_`.
-  const auto follow = [&](const Flow& some, const Sample& sample, double group) {
+  for (const auto& [some, sampled, group] : groups_) {
     in += some;
-    if (!is_sampled) return;
-    const Sample::Calls calls = CallsIn(sample, callee);
+    if (!is_sampled) continue;
+    const Sample& sample = *sampled;
+    const Sample::Calls calls = sampled == &node.all ? of_all : CallsIn(sample, callee);
     const double most =
         std::max<double>(calls.most > 0 ? calls.most : most_of_any, calls.possible / sample.requests);
     const double high = kDriftOfMix * std::max(scale, 1.0) *
@@ -141,12 +172,6 @@ GainFlow::Flow GainFlow::Through(ServiceId id, ServiceId callee, const Link& lin
     out.most_likely +=
         some.most_likely * (calls.likely / sample.requests + ErrorOf(calls.likely, sample.requests, 1));
     out.seen |= some.seen && calls.most > 0;
-  };
-  if (id == from_) follow({1, 1, 1, true, 1, 1}, node.all, 1);
-  for (const auto& [client, inflow] : into_.at(id)) {
-    const Sample* sample = SampleOf(node, client);
-    follow(inflow.flow, sample != nullptr ? *sample : node.all,
-           sample != nullptr ? inflow.all * sample->requests / sample->own : all_requests);
   }
   out.counted = in.counted * counted;
   if (!is_sampled) {
@@ -161,7 +186,7 @@ GainFlow::Flow GainFlow::Through(ServiceId id, ServiceId callee, const Link& lin
   out.seen |= in.seen && (!is_sampled || !is_counted);
   // Further down, each request is taken to wait for at most one call of another's.
   const double shared = link.waits > (1 + kSlack) * link.calls ? (link.waits - link.calls) / requests : 0;
-  out.high += id == from_ ? shared * in.high : std::min(shared * most_requests, in.high);
+  out.high += is_first ? shared * in.high : std::min(shared * most_requests, in.high);
   out.seen |= in.seen && shared > 0;
   return out;
 }
@@ -181,21 +206,19 @@ void GainFlow::Hide(ServiceId first) {
   }
 }
 
-void GainFlow::FindHiddenWays() {
-  for (const ServiceId id : order_) {
-    const auto is_seen = [](const auto& entry) { return entry.second.flow.seen; };
-    if (id != from_ && std::ranges::none_of(into_.at(id), is_seen)) continue;
-    if (graph_.node(id).spans == 0) Hide(kNoService);
-    for (const auto& [callee, link] : graph_.node(id).callees) {
-      if (graph_.IsLate(link.uncounted)) uncounted_.insert(callee);
-      if (graph_.IsLate(link.uncounted) || (callee == kNoService && graph_.IsLate(link.made))) Hide(callee);
-    }
-    if (id == from_) continue;
-    // A worker fetches its jobs, so it is its broker's client.
-    for (const ServiceId worker : graph_.callee(id).workers) {
-      for (const auto& [callee, link] : graph_.node(worker).callees) {
-        if (worker != from_ && callee != id && graph_.IsLate(link.made)) Hide(callee);
-      }
+void GainFlow::FindHiddenWays(ServiceId id) {
+  const auto is_seen = [](const auto& entry) { return entry.second.flow.seen; };
+  if (id != from_ && std::ranges::none_of(into_.at(id).inflows, is_seen)) return;
+  if (graph_.node(id).spans == 0) Hide(kNoService);
+  for (const auto& [callee, link] : graph_.node(id).callees) {
+    if (graph_.IsLate(link.uncounted)) uncounted_.insert(callee);
+    if (graph_.IsLate(link.uncounted) || (callee == kNoService && graph_.IsLate(link.made))) Hide(callee);
+  }
+  if (id == from_) return;
+  // A worker fetches its jobs, so it is its broker's client.
+  for (const ServiceId worker : graph_.callee(id).workers) {
+    for (const auto& [callee, link] : graph_.node(worker).callees) {
+      if (worker != from_ && callee != id && graph_.IsLate(link.made)) Hide(callee);
     }
   }
 }
@@ -217,7 +240,7 @@ bool GainFlow::IsUnawaited(ServiceId dependency, double most) const {
   const auto inflows = into_.find(dependency);
   if (all_hidden_ || hidden_.contains(dependency) || inflows == into_.end()) return false;
   Flow sum;
-  for (const auto& [caller, inflow] : inflows->second) sum += inflow.flow;
+  for (const auto& [caller, inflow] : inflows->second.inflows) sum += inflow.flow;
   return sum.most_likely < std::min(most, kSlack * sum.counted);
 }
 
@@ -226,7 +249,7 @@ Gain GainFlow::On(ServiceId dependency) const {
   Flow sum;
   double direct = 0;
   if (const auto inflows = into_.find(dependency); inflows != into_.end()) {
-    for (const auto& [caller, inflow] : inflows->second) {
+    for (const auto& [caller, inflow] : inflows->second.inflows) {
       sum.low += inflow.flow.low;
       sum.estimate += inflow.flow.estimate;
       // What passes for a handshake or a ping may be a query.

@@ -14,6 +14,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <span>
 #include <vector>
 
 #include "engine/mapper/gains/call_graph.h"
@@ -53,11 +54,27 @@ class GainFlow {
   };
   using Inflows = boost::container::flat_map<ServiceId, Inflow>;  // by caller
 
-  void Order(ServiceId id);
+  struct Reached {
+    Inflows inflows;
+    uint32_t met = 0;     // how many services the search had met before
+    bool placed = false;  // it is in one of `cycles_`
+  };
+  // The followed requests that one client brings are `some` of a group, of which there are `all` for each
+  // request of `from_`.
+  struct Group {
+    Flow some;
+    const CallGraph::Sample* sample = nullptr;
+    double all = 0;
+  };
+
+  // Tarjan's search for strongly connected components. Returns the least `met` that leads back from here.
+  uint32_t Search(ServiceId id, std::vector<ServiceId>& unplaced);
+  void Settle(std::span<const ServiceId> cycle);
   // Returns whether any estimate has grown.
   bool Pass(ServiceId id);
-  Flow Through(ServiceId id, ServiceId callee, const CallGraph::Link& link) const;
-  void FindHiddenWays();
+  Flow Through(const CallGraph::Node& node, bool is_first, double all_requests, ServiceId callee,
+               const CallGraph::Link& link) const;
+  void FindHiddenWays(ServiceId id);
   void Hide(ServiceId first);
   double ForEachRequest(ServiceId id, double count) const;
   const char* WhyNoHigh(ServiceId dependency) const;
@@ -66,8 +83,10 @@ class GainFlow {
   const Catalog& catalog_;
   const ServiceId from_;
   const double requests_per_span_;
-  std::vector<ServiceId> order_;  // callers before their callees, except in a cycle
-  absl::flat_hash_map<ServiceId, Inflows> into_;
+  // The services that call each other in a circle, or else one service. Callees come before their callers.
+  std::vector<std::vector<ServiceId>> cycles_;
+  absl::flat_hash_map<ServiceId, Reached> into_;
+  std::vector<Group> groups_;                 // of the service that is being passed
   absl::flat_hash_set<ServiceId> hidden_;     // a way that can't be followed may lead to these
   absl::flat_hash_set<ServiceId> uncounted_;  // and calls that no record counts
   bool all_hidden_ = false;                   // the ways are too many, or too long

@@ -8,15 +8,17 @@
 #include "plumbing/base/log.h"
 #include "plumbing/base/packed_addresses.h"
 #include "questions/source/packing.h"
-#include "roles/controller/leader/reply_clients.h"
 
 namespace ripplemap::controller {
 namespace {
 
-std::set<HostId> Difference(const std::set<HostId>& a, const std::set<HostId>& b) {
-  std::set<HostId> in_one;
-  std::ranges::set_symmetric_difference(a, b, std::inserter(in_one, in_one.end()));
-  return in_one;
+// Those that are in one set alone.
+template <typename Hosts>
+Hosts Difference(Hosts one, const Hosts& other) {
+  for (const HostId host : other) {
+    if (one.erase(host) == 0) one.insert(host);
+  }
+  return one;
 }
 
 }  // namespace
@@ -35,6 +37,11 @@ void PlanBoard::ReviseLimits() {
 }
 
 void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plans changed) {
+  std::vector<std::pair<HostId, Plan>> skimmed;
+  for (auto& [id, bytes] : changed) {
+    PlanPartners partners = PartnersOf(bytes);
+    skimmed.emplace_back(id, Plan{std::move(bytes), std::move(partners)});
+  }
   const absl::MutexLock lock(&mutex_);
   term_ = term;
   if (catalog_ && catalog != catalog_ && &catalog->listed() == &catalog_->listed()) {
@@ -46,9 +53,8 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plan
     holder_changes_.Follow(*catalog_, clock_);
     ResetLimits();
   }
-  for (; !changed.empty(); changed.erase(changed.begin())) {
-    const HostId id = changed.begin()->first;
-    plans_.at(id) = std::move(changed.begin()->second);
+  for (auto& [id, plan] : skimmed) {
+    plans_.at(id) = std::move(plan);
     Renew(id);
   }
 }
@@ -133,13 +139,14 @@ void PlanBoard::InheritAddresses(const pb::Head& head) {
   ResetLimits();
 }
 
-void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts, std::set<HostId> unserved) {
-  unserved.insert(hosts.begin(), hosts.end());
+void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts, const std::set<HostId>& unserved) {
+  absl::flat_hash_set<HostId> clients(unserved.begin(), unserved.end());
+  clients.insert(hosts.begin(), hosts.end());
   const absl::MutexLock lock(&mutex_);
   const Unheard changed = {Difference(unread_[site].holders, hosts),
-                           Difference(unread_[site].clients, unserved)};
+                           Difference(unread_[site].clients, clients)};
   unread_.erase(site);
-  if (!unserved.empty()) unread_[site] = {std::move(hosts), std::move(unserved)};
+  if (!clients.empty()) unread_[site] = {std::move(hosts), std::move(clients)};
   if (changed.holders.empty() && changed.clients.empty()) return;
   for (HostId id = 0; id < plans_.size(); ++id) {
     if (Concerns(changed, id)) Renew(id);
@@ -147,8 +154,10 @@ void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts, std::
 }
 
 bool PlanBoard::Concerns(const Unheard& unread, HostId host) const {
-  return unread.holders.contains(host) || HoldsRepliesTo(unread.clients, plans_[host]) ||
-         (!unread.clients.empty() && HoldsCalls(plans_[host]));
+  const PlanPartners& partners = plans_[host].partners;
+  return unread.holders.contains(host) || (!unread.clients.empty() && partners.holds_calls) ||
+         std::ranges::any_of(partners.clients,
+                             [&](HostId client) { return unread.clients.contains(client); });
 }
 
 // The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
@@ -191,7 +200,7 @@ void PlanBoard::MoveSome(std::set<HostId>& hosts,
   for (size_t bytes = 0; !hosts.empty() && bytes < kBytesPerMessage; hosts.erase(hosts.begin())) {
     const HostId host = *hosts.begin();
     if (catalog_->host(host).retired()) continue;
-    std::string& sent = plans[catalog_->host(host).name()] = plans_[host];
+    std::string& sent = plans[catalog_->host(host).name()] = plans_[host].bytes;
     bytes += sent.size();
     const std::set<ServiceId> namesakes = namesakes_.On(catalog_->host(host).name());
     bool spares_unread = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/base/thread_annotations.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/synchronization/mutex.h>
 
 #include <cstdint>
@@ -17,6 +18,7 @@
 #include "roles/controller/leader/holder_changes.h"
 #include "roles/controller/leader/namesakes.h"
 #include "roles/controller/leader/plan_limits.h"
+#include "roles/controller/leader/reply_clients.h"
 
 namespace ripplemap::controller {
 
@@ -56,7 +58,7 @@ class PlanBoard {
   void InheritAddresses(const pb::Head& head);
   // These of the site's hosts hold nothing, and no reply to them is held. Nor is any to the `unserved`, which
   // stop their own holds by themselves.
-  void SetUnread(const std::string& site, std::set<HostId> hosts, std::set<HostId> unserved = {});
+  void SetUnread(const std::string& site, std::set<HostId> hosts, const std::set<HostId>& unserved = {});
   std::set<HostId> Unread(const std::string& site) const;
 
   // The site's plans, cut down to the policy and the pauses at once, without waiting for the mapper. Nothing
@@ -79,8 +81,13 @@ class PlanBoard {
   };
 
   struct Unheard {
-    std::set<HostId> holders;  // that hold nothing
-    std::set<HostId> clients;  // whose replies are not held; all the holders are among them
+    std::set<HostId> holders;             // that hold nothing
+    absl::flat_hash_set<HostId> clients;  // whose replies are not held; all the holders are among them
+  };
+
+  struct Plan {
+    std::string bytes;
+    PlanPartners partners;
   };
 
   void Renew(HostId host) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -100,7 +107,7 @@ class PlanBoard {
   uint64_t term_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t serial_ ABSL_GUARDED_BY(mutex_) = 0;
   std::shared_ptr<const Catalog> catalog_ ABSL_GUARDED_BY(mutex_);
-  std::vector<std::string> plans_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Plan> plans_ ABSL_GUARDED_BY(mutex_);
   pb::Policy policy_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Unheard> unread_ ABSL_GUARDED_BY(mutex_);  // by site; none is empty

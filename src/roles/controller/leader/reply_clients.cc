@@ -11,40 +11,40 @@ namespace {
 using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedInputStream;
 
-// Whether `test` holds for any message in that field. It finds the input at the start of each.
-bool AnyOf(int field, CodedInputStream& input, const auto& test) {
+// Calls `visit` with the number of each field that has a length, while `input` is limited to that field.
+template <typename Visit>
+void ForEachMessage(CodedInputStream& input, const Visit& visit) {
   while (const uint32_t tag = input.ReadTag()) {
-    if (tag != WireFormatLite::MakeTag(field, WireFormatLite::WIRETYPE_LENGTH_DELIMITED)) {
-      if (!WireFormatLite::SkipField(&input, tag)) break;
+    if (WireFormatLite::GetTagWireType(tag) != WireFormatLite::WIRETYPE_LENGTH_DELIMITED) {
+      if (!WireFormatLite::SkipField(&input, tag)) return;
       continue;
     }
-    const CodedInputStream::Limit outer = input.ReadLengthAndPushLimit();
-    if (test()) return true;
+    const CodedInputStream::Limit limit = input.ReadLengthAndPushLimit();
+    visit(WireFormatLite::GetTagFieldNumber(tag));
     input.Skip(input.BytesUntilLimit());
-    input.PopLimit(outer);
+    input.PopLimit(limit);
   }
-  return false;
 }
 
 }  // namespace
 
-bool HoldsRepliesTo(const std::set<HostId>& hosts, std::string_view plan) {
+PlanPartners PartnersOf(std::string_view plan) {
+  PlanPartners partners;
   CodedInputStream input(reinterpret_cast<const uint8_t*>(plan.data()), static_cast<int>(plan.size()));
-  return AnyOf(pb::HostPlan::kInstancesFieldNumber, input, [&] {
-    return AnyOf(pb::InstancePlan::kOnRepliesFieldNumber, input, [&] {
+  ForEachMessage(input, [&](int field) {
+    partners.holds_calls |= field == pb::HostPlan::kCallsFieldNumber;
+    if (field != pb::HostPlan::kInstancesFieldNumber) return;
+    ForEachMessage(input, [&](int inner_field) {
+      if (inner_field != pb::InstancePlan::kOnRepliesFieldNumber) return;
       // Fields are written in the order of their numbers, and not at all if they are 0.
       static_assert(pb::InstancePlan::ReplyRule::kClientHostFieldNumber == 1);
       uint32_t client = 0;
       if (input.ExpectTag(WireFormatLite::MakeTag(1, WireFormatLite::WIRETYPE_VARINT)))
         input.ReadVarint32(&client);
-      return hosts.contains(client);
+      partners.clients.push_back(client);
     });
   });
-}
-
-bool HoldsCalls(std::string_view plan) {
-  CodedInputStream input(reinterpret_cast<const uint8_t*>(plan.data()), static_cast<int>(plan.size()));
-  return AnyOf(pb::HostPlan::kCallsFieldNumber, input, [] { return true; });
+  return partners;
 }
 
 }  // namespace ripplemap::controller

@@ -1,16 +1,19 @@
 #pragma once
 
-#include <set>
 #include <string_view>
+#include <vector>
 
 #include "engine/catalog/catalog.h"
 
 namespace ripplemap::controller {
 
-// Whether a serialized HostPlan has a rule on replies to any of the hosts. It only skims the bytes, since the
-// leader asks this of every plan.
-bool HoldsRepliesTo(const std::set<HostId>& hosts, std::string_view plan);
-// The same for any CallPlan.
-bool HoldsCalls(std::string_view plan);
+// The other hosts whose records a plan's holds need.
+struct PlanPartners {
+  std::vector<HostId> clients;  // of its rules on replies
+  bool holds_calls = false;
+};
+
+// It only skims the serialized HostPlan, since the leader asks this of every plan.
+PlanPartners PartnersOf(std::string_view plan);
 
 }  // namespace ripplemap::controller

@@ -64,7 +64,7 @@ void SiteRelay::Restrict() {
   }
   for (const std::string& host : unexported) limits.unread.insert(catalog->FindHost(host));
   board_.SetPaused(site_, limits.paused);
-  board_.SetUnread(site_, std::move(limits.unread), std::move(unserved));
+  board_.SetUnread(site_, std::move(limits.unread), unserved);
 }
 
 bool SiteRelay::Push() {
