@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "engine/core/split_work.h"
 #include "engine/span/scatter.h"
@@ -11,6 +12,7 @@ namespace ripplemap {
 namespace {
 
 constexpr size_t kTestsForEachQuestion = 8;
+constexpr size_t kPairsForEachCallee = 32;
 constexpr size_t kLeadersForEachChannel = 3;
 constexpr size_t kFewMessages = 4;  // cost little to learn from, and can't be spared
 constexpr Micros kSlowProof = 5 * kMinute;
@@ -81,6 +83,54 @@ void Questions::Bet(const Streams& streams, size_t messages) {
   });
 }
 
+void Questions::Offer(Pair pair, const Streams& streams) {
+  auto entry = testers_.lower_bound(pair);
+  if (entry == testers_.end() || entry->first != pair) {
+    const auto input = streams.find(pair.first);
+    const auto output = streams.find(pair.second);
+    if (input == streams.end() || output == streams.end() || input->second.inputs.empty() ||
+        output->second.outputs.empty() || ServedBy(pair).empty())
+      return;
+    entry = testers_.try_emplace(entry, pair);
+  }
+  entry->second.offered = spans_;
+}
+
+// An open call's partners are some neighbours in the list of callees. It moves on to the next ones at the
+// ages of 1, 4, 9 minutes and so on, since the older it is, the rarer its calls are likely to be.
+void Questions::OfferPairs(const Streams& streams, const ChannelHistory& history) {
+  for (const auto& [own, stream] : streams) {
+    if (!IsInbound(own)) continue;
+    for (const auto& [other, its_stream] : streams) {
+      Offer({own, other}, streams);
+      Offer({other, own}, streams);
+    }
+  }
+  std::vector<ChannelKey> callees;
+  std::vector<std::pair<size_t, Micros>> open;  // places among those, with ages
+  for (const auto& [key, entry] : history.entries()) {
+    if (IsInbound(key) || ServiceOf(key) == service_) continue;
+    auto question = open_.find({ServiceOf(key), Ask::kCalls});
+    if (question == open_.end()) question = open_.find({ServiceOf(key), Ask::kRelay});
+    if (question != open_.end()) open.emplace_back(callees.size(), question->second.age);
+    callees.push_back(key);
+  }
+  for (const auto& [place, age] : open) {
+    const size_t others = callees.size() - 1;
+    const size_t partners = std::min(others, kPairsForEachCallee * callees.size() / open.size() / 2);
+    const size_t first = partners * static_cast<size_t>(std::sqrt(age / kMinute));
+    for (size_t i = first; i < first + partners; ++i) {
+      const ChannelKey partner = callees[(place + 1 + i % others) % callees.size()];
+      Offer({callees[place], partner}, streams);
+      Offer({partner, callees[place]}, streams);
+    }
+  }
+  absl::erase_if(testers_, [&](const auto& tester) {
+    const auto& [pair, entry] = tester;
+    return !IsInbound(pair.first) && !IsInbound(pair.second) && entry.offered != spans_ && !entry.excels;
+  });
+}
+
 void Questions::Learn(const Streams& streams, size_t messages, const ChannelHistory& history) {
   struct Lesson {
     PairTester* tester;
@@ -92,25 +142,16 @@ void Questions::Learn(const Streams& streams, size_t messages, const ChannelHist
   const auto has_turn = [&](Pair pair, uint32_t period) {
     return (Scatter(uint64_t{pair.first} << 32 | pair.second) + spans_) % period == 0;
   };
-  for (const auto& input : streams) {
-    auto next = testers_.lower_bound({input.first, 0});
-    const auto teach_next = [&](const Stream* output) {
-      const auto& [pair, entry] = *next++;
-      const bool is_rare =
-          output == nullptr || std::min(input.second.inputs.size(), output->outputs.size()) <= kFewMessages;
-      if (entry.leads || is_rare || has_turn(pair, kSpansForEachTurn) || !entry.tester->well_sampled())
-        lessons.push_back({entry.tester.get(), &input.second, output});
-    };
-    for (const auto& [key, output] : streams) {
-      const Pair pair(input.first, key);
-      while (next != testers_.end() && next->first < pair) teach_next(nullptr);
-      if (next == testers_.end() || next->first != pair) {
-        if (input.second.inputs.empty() || output.outputs.empty() || ServedBy(pair).empty()) continue;
-        next = testers_.try_emplace(next, pair);
-      }
-      teach_next(&output);
-    }
-    while (next != testers_.end() && next->first.first == input.first) teach_next(nullptr);
+  OfferPairs(streams, history);
+  for (const auto& [pair, entry] : testers_) {
+    const auto input = streams.find(pair.first);
+    if (input == streams.end()) continue;
+    const auto found = streams.find(pair.second);
+    const Stream* output = found == streams.end() ? nullptr : &found->second;
+    const bool is_rare =
+        output == nullptr || std::min(input->second.inputs.size(), output->outputs.size()) <= kFewMessages;
+    if (entry.leads || is_rare || has_turn(pair, kSpansForEachTurn) || !entry.tester->well_sampled())
+      lessons.push_back({entry.tester.get(), &input->second, output});
   }
   const size_t work = LearningWork(messages, testers_.size());
   SplitWork(lessons.size(), messages,
@@ -128,7 +169,7 @@ void Questions::ChooseLeaders(const ChannelHistory& history) {
   struct Rival {
     double promise;
     Pair pair;
-    bool* leads;
+    Entry* entry;
   };
   const auto is_slow = [&](ChannelKey callee) {
     const auto question = open_.find({ServiceOf(callee), Ask::kCalls});
@@ -136,16 +177,18 @@ void Questions::ChooseLeaders(const ChannelHistory& history) {
   };
   std::vector<Rival> rivals;
   for (auto& [pair, entry] : testers_) {
-    entry.leads =
-        IsInbound(pair.first) || IsInbound(pair.second) || is_slow(pair.first) || is_slow(pair.second);
-    if (!entry.leads && entry.tester->promise() > 0)
-      rivals.push_back({entry.tester->promise() * history.PerSecond(pair.first), pair, &entry.leads});
+    const bool is_own = IsInbound(pair.first) || IsInbound(pair.second);
+    entry.leads = is_own || is_slow(pair.first) || is_slow(pair.second);
+    entry.excels = false;
+    if (!is_own && entry.tester->promise() > 0)
+      rivals.push_back({entry.tester->promise() * history.PerSecond(pair.first), pair, &entry});
   }
   std::ranges::stable_sort(rivals, std::greater<>(), &Rival::promise);
   absl::flat_hash_map<ChannelKey, size_t> by_input, by_output;
-  for (const Rival& rival : rivals)
-    *rival.leads =
-        std::min(by_input[rival.pair.first]++, by_output[rival.pair.second]++) < kLeadersForEachChannel;
+  for (const auto& [promise, pair, entry] : rivals) {
+    entry->excels = std::min(by_input[pair.first]++, by_output[pair.second]++) < kLeadersForEachChannel;
+    entry->leads |= entry->excels;
+  }
 }
 
 void Questions::ChooseTests(const ChannelHistory& history) {

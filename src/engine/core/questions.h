@@ -22,6 +22,8 @@ enum class Ask : uint8_t {
 //
 // A service with 100 callees has 10,000 pairs. Only each channel's few most promising pairs *lead*: they
 // learn from every span, and have their laws fitted. The others take turns at that, so none is given up.
+// With more than about 30 unproved callees, each is paired with only some of the others at a time, and keeps
+// the pairs that promise most. All these choices rest on earlier spans, so they can cost only time.
 class Questions {
  public:
   using Pair = std::pair<ChannelKey, ChannelKey>;  // the input and the output
@@ -55,8 +57,12 @@ class Questions {
   struct Entry {
     std::unique_ptr<PairTester> tester = std::make_unique<PairTester>();
     bool leads = true;
+    bool excels = false;   // among the pairs of one of its channels
+    uint32_t offered = 0;  // the last of `spans_` in which it was the pair's turn to exist
   };
 
+  void Offer(Pair pair, const Streams& streams);
+  void OfferPairs(const Streams& streams, const ChannelHistory& history);
   void ChooseLeaders(const ChannelHistory& history);
   absl::InlinedVector<Key, 4> ServedBy(Pair pair) const;
   void ChooseTests(const ChannelHistory& history);

@@ -1,7 +1,7 @@
 // The work on one host's span, in detectors and collectors, must not grow faster than its rows. Work is
 // counted in basic blocks, so the result doesn't depend on the machine or its load.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <functional>
 
@@ -155,12 +155,12 @@ TEST(Growth, EightTimesASpansRowsTakeTheSameWorkForEachRow) {
   }
 }
 
-TEST(Growth, KnownIssueAServicesWorkGrowsFasterThanItsCallees) {
+TEST(Growth, AServicesWorkGrowsNoFasterThanItsCallees) {
   const Catalog catalog = Estate(300);
   const auto add_row = [](uint16_t i, Batch& batch) { AddCallTo({OfHost(i), kPort}, batch); };
   const double few = Work(catalog, add_row, 25).at("analyse");
   const double many = Work(catalog, add_row, 200).at("analyse");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(many, 1.6 * few), "many");
+  EXPECT_LE(many, 1.6 * few);
 }
 
 }  // namespace
