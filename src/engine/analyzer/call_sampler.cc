@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "engine/depends/exchanges.h"
+#include "engine/span/sampling_period.h"
 
 namespace ripplemap {
 namespace {
@@ -208,7 +209,10 @@ void CallSampler::Add(const HostSpan& span) {
   }
   for (uint32_t owner = 0; owner < span.owners.size(); ++owner) {
     if (span.owners[owner].followed_until == 0 || span.owners[owner].services.empty()) continue;
+    SpanId& due = due_[span.owners[owner].services.front()];
+    if (span.span < due) continue;
     Window window(span, owner);
+    due = span.span + SamplingPeriod(window.answers.size() + window.replies.size() + window.rows.size());
     AddTraced(window);
     AddUntraced(window);
   }

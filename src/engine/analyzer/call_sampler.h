@@ -41,6 +41,7 @@ class CallSampler {
   // When a request from each client last took so long that it may have been open all through a later window.
   std::map<std::pair<ServiceId, HostId>, SpanId> slow_;
   std::map<ServiceId, SpanId> servers_;  // when each last took a request
+  std::map<ServiceId, SpanId> due_;      // by an owner's first service: when it is sampled next
 };
 
 }  // namespace ripplemap

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "engine/analyzer/shared_calls.h"
+#include "engine/span/sampling_period.h"
 
 namespace ripplemap {
 namespace {
@@ -12,10 +13,7 @@ namespace {
 constexpr SpanId kSpansBetweenCalls = 30 * kSecond / kSpanLength;
 constexpr SpanId kLifeOfCall = kDay / kSpanLength;
 
-// A busy instance's queue and shared calls are looked for in one span of so many.
-constexpr SpanId kSpansBetweenMeters = 4;
-constexpr size_t kFewRequests = 200;
-constexpr float kMemoryOfSharing = 0.95;  // for each such span
+constexpr float kMemoryOfSharing = 0.95;  // for each span in which it is looked for
 
 const std::vector<ServiceId>& CallersOf(const auto& call, const HostSpan& span,
                                         const std::vector<ServiceId>& here) {
@@ -103,10 +101,8 @@ void CallTeller::AddRequests(const HostSpan& span, const Channel& served,
 
   // A resting channel's sample may end before its slower answers.
   const bool is_short = served.recorded_until < kWholeSpan && served.requests.size() < kChannelLimit / 4;
-  const bool is_due = served.requests.size() < kFewRequests || !instance.metered ||
-                      std::abs(span.span - *instance.metered) >= kSpansBetweenMeters;
-  if (is_short || !is_due) return;
-  instance.metered = span.span;
+  if (is_short || span.span < instance.meter_due) return;
+  size_t messages = served.requests.size() + served.replies.size();
   const std::vector<Exchange> requests = ExchangesOf(served, 1);
   if (const std::optional<float> most =
           instance.queue.Add(requests, served.replies.size(), served.recorded_until)) {
@@ -121,11 +117,13 @@ void CallTeller::AddRequests(const HostSpan& span, const Channel& served,
     if (calls.inbound || std::ranges::count(callers, served.service) == 0) continue;
     const auto until = static_cast<float>(std::min(served.recorded_until, calls.recorded_until));
     const auto replies = static_cast<float>(calls.replies.size());
+    messages += calls.requests.size() + calls.replies.size();
     Link& link = Note(callers, calls.service, span.span);
     link.judged = kMemoryOfSharing * link.judged + replies;
     link.waits =
         kMemoryOfSharing * link.waits + replies * MostWaiters(requests, ExchangesOf(calls, 1), until);
   }
+  instance.meter_due = span.span + SamplingPeriod(messages);
 }
 
 pb::HostCalls CallTeller::Tell(SpanId span) {

@@ -34,7 +34,7 @@ class CallTeller {
   };
   struct Instance {
     QueueMeter queue;
-    std::optional<SpanId> metered;
+    SpanId meter_due = 0;  // when its queue and shared calls are next looked for
     pb::HostCalls::Instance untold;
     std::set<HostId> clients;
   };

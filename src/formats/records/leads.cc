@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "engine/span/sampling_period.h"
+#include "engine/span/scatter.h"
+
 namespace ripplemap {
 namespace {
 
@@ -51,6 +54,10 @@ Leads::Leads(const HostOwners& owners, std::span<const Batch> batches) : owners_
   for (const Batch& batch : batches) {
     for (const FlowRecord& flow : batch.flows) note(flow.ends, flow.direction);
     for (const CensusRecord& flows : batch.counted_flows) note(flows, flows.direction);
+  }
+  for (size_t batch = 0; batch < batches.size(); ++batch) {
+    for (const ChannelRecord& record : batches[batch].channels)
+      messages_[owners.Find(batch, record.owner)] += record.requests.size() + record.replies.size();
   }
 }
 
@@ -124,6 +131,9 @@ Lead Leads::OfClient(const ChannelRecord& calls, uint32_t owner) {
 }
 
 Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
+  const PieceId& piece = batches_.front().header.piece;
+  const uint64_t draw = Scatter(Scatter(piece.boot + owner) + piece.span);
+  if (draw % SamplingPeriod(messages_[owner]) != 0) return Lead::kUntimed;
   if (!calls.inbound) return OfClient(calls, owner);
   Party& server = PartyOf(owner);
   if (!server.as_server) server.as_server = FindRelays(server.clients, server.calls);

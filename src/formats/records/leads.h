@@ -13,6 +13,7 @@
 // therefore make a suspect, but no claim.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
@@ -32,7 +33,7 @@ class Leads {
   Leads(const HostOwners& owners, std::span<const Batch> batches);
 
   // `owner` is the place of the owner that made the calls, or that took them. All that one owner took have
-  // the same lead.
+  // the same lead. A busy owner's are kUntimed in most spans.
   Lead Of(const ChannelRecord& calls, uint32_t owner);
 
  private:
@@ -56,6 +57,7 @@ class Leads {
   std::span<const Batch> batches_;
   absl::flat_hash_set<Path> opened_;  // those with connections that began in the span
   absl::node_hash_map<uint32_t, Party> parties_;
+  absl::flat_hash_map<uint32_t, size_t> messages_;  // by owner
 };
 
 }  // namespace ripplemap

@@ -37,10 +37,17 @@ class Turns : public testing::Test {
     Add(record.requests, at, connection);
     Add(record.replies, at + wait, connection);
   }
+  // A busy owner is judged in only some spans.
   Lead Find(bool inbound = false) {
+    Lead lead = Lead::kUntimed;
+    for (SpanId span = 0; span < 100 && lead == Lead::kUntimed; ++span) lead = FindIn(span, inbound);
+    return lead;
+  }
+  Lead FindIn(SpanId number, bool inbound = false) {
     calls_.request_count = calls_.requests.size();
     Batch batch = WithOwners({{.command = "s0", .listeners = {{.port = 8000}}}}, {calls_, served_});
     batch.counted_flows = counted_flows_;
+    batch.header.piece.span = number;
     const HostSpan span = Resolve({batch});
     if (inbound) return std::ranges::max(span.channels.at(0).uses, {}, &Channel::Use::lead).lead;
     const auto calls = std::ranges::find(span.channels, false, &Channel::inbound);
@@ -53,6 +60,18 @@ class Turns : public testing::Test {
   ChannelRecord calls_ = Call("10.0.0.2", 8001, 1);
   ChannelRecord served_ = Request("10.0.0.1", 8000, 1);
 };
+
+TEST_F(Turns, AQuietOwnerIsJudgedInEverySpanAndABusyOneAboutOnceAMinute) {
+  const auto judged = [&] {
+    int count = 0;
+    for (SpanId span = 0; span < 240; ++span) count += FindIn(span) != Lead::kUntimed ? 1 : 0;
+    return count;
+  };
+  Every(100'000, [&](Offset at) { Ask(calls_, at, 500); });
+  EXPECT_EQ(judged(), 240);
+  Every(1000, [&](Offset at) { Ask(served_, at, 500); });
+  EXPECT_NEAR(judged(), 20, 12);
+}
 
 TEST_F(Turns, AClientLeadsItsPoolEvenIfEachQueryFollowsTheLastAtOnce) {
   Every(50'000, [&](Offset at) {
