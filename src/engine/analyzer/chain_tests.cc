@@ -1,5 +1,6 @@
 #include "engine/analyzer/chain_tests.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -141,7 +142,10 @@ void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, c
   for (const pb::Relay& relay : briefing.relays()) {
     if (DueSpan(relay) != span_ || relay.ways().empty() || !seen.insert(relay.SerializeAsString()).second)
       continue;
-    last_relays_[relay.service()] = span_;
+    Relays& relays = relays_[relay.service()];
+    relays.last = span_;
+    relays.delays.emplace(std::clamp<SpanId>(span_ - relay.answered_in(), 0, kSpansKept),
+                          relay.answered_in());
     const auto kept = std::ranges::find(kept_, relay.answered_in(), &Kept::span);
     if (kept == kept_.end()) continue;
     for (const pb::Relay::Ways& packed : relay.ways()) {
@@ -153,22 +157,49 @@ void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, c
   }
   std::move(climb).Report(report);
 
-  Kept kept{.span = span_};
-  for (size_t i = 0; i < now.steps.size(); ++i) {
-    if (!AwaitsRelays(now.steps[i], span.host)) continue;
-    kept.steps.push_back(now.steps[i]);
-    kept.chains.push_back(now.chains[i]);
+  kept_.push_back(std::move(now));
+  for (Kept& kept : kept_) {
+    if ((span_ - kept.span) % kSpansToRelay == 0) DropUnawaited(span.host, kept);
   }
-  if (!kept.steps.empty()) kept_.push_back(std::move(kept));
+  std::erase_if(kept_, [](const Kept& kept) { return kept.steps.empty(); });
 }
 
-// Most calls go to services that call nothing.
-bool ChainTests::AwaitsRelays(const Step& step, HostId host) const {
-  const LinkedCalls::Link& link = calls_.links().at({step.process, step.callee});
-  const auto relay = last_relays_.find(step.callee);
-  return link.handed || std::ranges::count(link.servers, host) > 0 ||
-         span_ - link.first_seen < kYouthOfLink ||
-         (relay != last_relays_.end() && span_ - relay->second < kLifeOfRelays);
+SpanId ChainTests::Relays::LongestBefore(SpanId span) const {
+  SpanId longest = 0;
+  for (const auto& [delay, first] : delays) longest = first < span ? delay : longest;
+  return longest;
+}
+
+// Steps are most of a detector's memory. Most calls go to services that call nothing, and most chains are
+// short. So a step waits for one relay more than any of its callee's ways has needed.
+SpanId ChainTests::WaitFor(LinkedCalls::Pair pair, SpanId span, HostId host) const {
+  const auto link = calls_.links().find(pair);
+  if (link == calls_.links().end()) return 0;
+  const bool is_local = link->second.handed || std::ranges::count(link->second.servers, host) > 0;
+  SpanId longest = 0;
+  for (const auto& [callee, relays] : relays_) {
+    if ((is_local || callee == pair.second) && span - relays.last < kLifeOfRelays)
+      longest = std::max(longest, relays.LongestBefore(span));
+  }
+  const bool may_come = longest > 0 || is_local || span - link->second.first_seen < kYouthOfLink;
+  return may_come ? longest + kSpansToRelay : 0;
+}
+
+void ChainTests::DropUnawaited(HostId host, Kept& kept) const {
+  absl::flat_hash_map<LinkedCalls::Pair, bool> awaited;
+  size_t count = 0;
+  for (size_t i = 0; i < kept.steps.size(); ++i) {
+    const Step& step = kept.steps[i];
+    const auto [entry, added] = awaited.try_emplace({step.process, step.callee});
+    if (added) entry->second = span_ - kept.span < WaitFor(entry->first, kept.span, host);
+    if (!entry->second) continue;
+    kept.steps[count] = step;
+    kept.chains[count++] = kept.chains[i];
+  }
+  kept.steps.resize(count);
+  kept.steps.shrink_to_fit();
+  kept.chains.resize(count);
+  kept.chains.shrink_to_fit();
 }
 
 void ChainTests::AddWishes(const pb::Briefing& briefing, pb::Wishes& wishes) const {

@@ -30,11 +30,22 @@ class ChainTests {
   };
   class Climb;
 
-  bool AwaitsRelays(const LinkedCalls::Step& step, HostId host) const;
+  // The relays of one callee.
+  struct Relays {
+    SpanId last = 0;
+    std::map<SpanId, SpanId> delays;  // in spans from the answer: the first answer that had each
+
+    // Only earlier spans count, so that no coin can decide whether its own way is kept.
+    SpanId LongestBefore(SpanId span) const;
+  };
+
+  // For how many spans the steps of the link's calls in that span are kept.
+  SpanId WaitFor(LinkedCalls::Pair pair, SpanId span, HostId host) const;
+  void DropUnawaited(HostId host, Kept& kept) const;
 
   LinkedCalls calls_;
   std::deque<Kept> kept_;
-  std::map<ServiceId, SpanId> last_relays_;  // by callee
+  std::map<ServiceId, Relays> relays_;
   SpanId span_ = 0;
 };
 
