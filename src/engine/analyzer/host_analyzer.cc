@@ -16,6 +16,7 @@
 #include "engine/health/health_meter.h"
 #include "engine/recording/follow_planner.h"
 #include "engine/recording/recording_planner.h"
+#include "engine/span/scatter.h"
 
 namespace ripplemap {
 namespace {
@@ -23,6 +24,23 @@ namespace {
 // Wishes are worked out this often, and sent if they have changed. They are sent anyway with each summary.
 constexpr uint32_t kSpansBetweenWishes = 3;
 constexpr uint32_t kEagerSpans = 2 * kMinute / kSpanLength;
+
+// Short of CPU, services take turns by a draw that only their names and the span's number decide.
+bool HasTurn(const HostSpan& span, ServiceId service, double share) {
+  const uint64_t draw = Scatter(Scatter(uint64_t{span.host} << 32 | service) + span.span);
+  return static_cast<double>(draw >> 32) < share * 0x1p32;
+}
+
+// A chain needs all of its services at once, so they can't take turns. Each is followed for a shorter time
+// instead, as if its agent had been told so. All such times begin with the span, so they still overlap.
+void ShortenFollowing(double share, HostSpan& span) {
+  if (share >= 1) return;
+  for (Owner& owner : span.owners) owner.followed_until = static_cast<Offset>(owner.followed_until * share);
+  std::erase_if(span.traces, [&](const CallTrace& row) {
+    const Offset until = span.owners[row.owner].followed_until;
+    return until == 0 || row.replied >= until;
+  });
+}
 
 }  // namespace
 
@@ -56,7 +74,7 @@ struct HostAnalyzer::State {
            (channel.inbound || channel.peers.empty() || !std::ranges::all_of(channel.peers, is_unheard));
   }
 
-  void TestServices(const Catalog& catalog, const pb::Briefing& briefing, HostSpan& span,
+  void TestServices(const Catalog& catalog, const pb::Briefing& briefing, HostSpan& span, double share,
                     pb::HostReport& report) {
     const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
     std::erase_if(services,
@@ -64,14 +82,14 @@ struct HostAnalyzer::State {
     answers.Mark(span);
     if (tick.us() <= kHoldError)
       chains.Analyze(catalog, briefing, span, report, own_calls.SparingNeighbours(span.host));
-    drives.Analyze(catalog, briefing, span, tick.us(), report);
+    if (HasTurn(span, kNoService, share)) drives.Analyze(catalog, briefing, span, tick.us(), report);
     const StreamMaker maker(span, tick.us());
     for (const ServiceId service : here) services.try_emplace(service, service);
     size_t messages = 0;
     for (const Channel& channel : span.channels) messages += MessagesIn(channel);
     std::vector<pb::HostReport> parts(here.size());
     SplitWork(here.size(), messages, [&](size_t i) {
-      if (!catalog.WhyUnvouched(here[i]).empty()) return;
+      if (!catalog.WhyUnvouched(here[i]).empty() || !HasTurn(span, here[i], share)) return;
       std::vector<const Channel*> alone;
       std::vector<const Channel*> shared;
       for (const Channel& channel : span.channels) {
@@ -125,7 +143,8 @@ HostAnalyzer::HostAnalyzer(HostAnalyzer&&) noexcept = default;
 HostAnalyzer& HostAnalyzer::operator=(HostAnalyzer&&) noexcept = default;
 HostAnalyzer::~HostAnalyzer() = default;
 
-pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing& briefing, HostSpan span) {
+pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing& briefing, HostSpan span,
+                                     double share) {
   State& state = *state_;
   pb::HostReport report;
   report.set_host(span.host);
@@ -151,10 +170,11 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     told.set_service(doubt.service);
     told.set_owner(doubt.owner);
   }
-  state.recording.Add(span);
+  state.recording.Add(span, share);
   state.follows.Add(span);
+  ShortenFollowing(share, span);
   if (auto calls = state.calls.Add(catalog, span)) *report.mutable_calls() = *std::move(calls);
-  state.TestServices(catalog, briefing, span, report);
+  state.TestServices(catalog, briefing, span, share, report);
   state.AddWishes(catalog, briefing, calls_itself, report);
   return report;
 }

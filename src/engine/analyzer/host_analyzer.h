@@ -19,7 +19,10 @@ class HostAnalyzer {
   ~HostAnalyzer();
 
   // `span` must be complete. `briefing` is the newest one known for the host, and may be empty or old.
-  pb::HostReport Analyze(const Catalog& catalog, const pb::Briefing& briefing, HostSpan span);
+  // With a `share` under 1, the tests do only that much of their work, and all that is counted stays whole.
+  // No coin of the span may have a part in it.
+  pb::HostReport Analyze(const Catalog& catalog, const pb::Briefing& briefing, HostSpan span,
+                         double share = 1);
   // Only who called whom, as in pb::HostReport::sightings. `span` need not be complete.
   pb::HostSummary Sight(HostSpan span);
 

@@ -138,9 +138,10 @@ void FollowPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
     for (const auto& [server, seen] : known->second.unix_servers) pending.emplace_back(server, period);
   }
 
-  const auto share_of = [](const Known& known, double most) {
-    return std::min(ShareWithin(kChannelLimit, known.requests),
-                    ShareWithin(most, known.requests + known.calls));
+  // A row is of no use where the requests are not shipped.
+  const uint32_t requests = recording.channel_limit() == 0 ? kChannelLimit : recording.channel_limit();
+  const auto share_of = [&](const Known& known, double most) {
+    return std::min(ShareWithin(requests, known.requests), ShareWithin(most, known.requests + known.calls));
   };
   std::vector<double> exchanges;
   for (const auto& [identity, period] : periods) {

@@ -24,8 +24,8 @@ inline Offset FollowedUntil(const pb::Recording::Follow& follow, SpanId span) {
 class FollowPlanner {
  public:
   // About the most requests and calls that are followed in a span, of one owner and of the host.
-  static constexpr uint32_t kMostOfOwner = 8000;
-  static constexpr uint32_t kMostOfHost = 32000;
+  static constexpr uint32_t kMostOfOwner = 4000;
+  static constexpr uint32_t kMostOfHost = 10000;
   // Chains are found from rows. So a service whose tests need none is still followed: in every span while one
   // of its calls is this young, and then in one span of so many, which is the same on all hosts.
   static constexpr SpanId kYouthOfCall = 20 * kMinute / kSpanLength;

@@ -93,7 +93,9 @@ TEST_F(Following, ACrowdedHostShortensOnlyTheWindowsOfItsBusyOwners) {
   planner_.Plan(briefing_, wishes_, recording_);
   ASSERT_EQ(recording_.follows_size(), kBusyOwners + 1);
   EXPECT_EQ(recording_.follows(0).until_us(), kWholeSpan);
-  EXPECT_NEAR(recording_.follows(1).until_us(), kWholeSpan / 5.0, kMillisecond);
+  const double each = (FollowPlanner::kMostOfHost - 10.0) / kBusyOwners;
+  EXPECT_NEAR(recording_.follows(1).until_us(), kWholeSpan * each / FollowPlanner::kMostOfOwner,
+              kMillisecond);
 }
 
 }  // namespace

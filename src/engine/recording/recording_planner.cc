@@ -1,6 +1,7 @@
 #include "engine/recording/recording_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <tuple>
 
@@ -46,7 +47,8 @@ void RecordingPlanner::Forget(SpanId now) {
   for (auto& [key, group] : groups_) absl::erase_if(group.servers, is_old);
 }
 
-void RecordingPlanner::Add(const HostSpan& span) {
+void RecordingPlanner::Add(const HostSpan& span, double share) {
+  share_ = std::lerp(share_, share, static_cast<double>(kSpanLength) / kMinute);
   if (std::exchange(now_, span.span) / kSpansBetweenSweeps != span.span / kSpansBetweenSweeps) Forget(now_);
   for (const KeyedRoute& route : span.routes) Note(route, span);
 
@@ -82,6 +84,7 @@ class RecordingPlanner::Draft {
   Draft(const RecordingPlanner& planner, const pb::Wishes& wishes) : planner_(planner) {
     for (const pb::Wish& wish : wishes.list()) {
       if (wish.kind() == pb::Wish::ON_REPLIES) marked_.insert(wish.caller());
+      if (wish.kind() == pb::Wish::WHOLE_RECORDS) whole_.insert(wish.service());
     }
   }
 
@@ -131,6 +134,29 @@ class RecordingPlanner::Draft {
     return recording;
   }
 
+  // About what the agent will make of the last span's channels, by the finished recording.
+  std::vector<Ration::Use> Uses(const pb::Recording& recording) const {
+    using enum Ration::Use::Kind;
+    std::set<ServiceId> awake = marked_;
+    for (const pb::Recording::Channel& channel : recording.channels()) {
+      if (channel.open()) awake.insert(channel.callers().begin(), channel.callers().end());
+    }
+    const auto is_awake = [&](ServiceId service) { return awake.contains(service); };
+    std::vector<Ration::Use> uses;
+    for (const auto& [key, group] : planner_.groups_) {
+      const KeyedRoute& route = group.route;
+      if (group.last_seen != planner_.now_) continue;
+      const std::vector<ServiceId> readers = ReadersOf(group);
+      const bool rests = !route.udp && !readers.empty() && std::ranges::none_of(readers, is_awake);
+      const auto kind = rests                            ? kResting
+                        : whole_.contains(route.service) ? kWhole
+                        : route.inbound || route.udp     ? kRequests
+                                                         : kCalls;
+      uses.push_back({kind, route.requests});
+    }
+    return uses;
+  }
+
  private:
   // The busy services whose traffic it may be.
   std::vector<ServiceId> ReadersOf(const Group& group) const {
@@ -143,14 +169,16 @@ class RecordingPlanner::Draft {
 
   const RecordingPlanner& planner_;
   std::set<ServiceId> marked_;
+  std::set<ServiceId> whole_;
   std::map<std::tuple<bool, ServiceId, std::vector<ServiceId>>, std::set<uint32_t>> channels_;
   std::map<ServiceId, std::pair<std::set<uint32_t>, std::set<uint32_t>>> rests_;  // owners and keys
 };
 
-pb::Recording RecordingPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes) const {
+pb::Recording RecordingPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes) {
   Draft draft(*this, wishes);
   for (const auto& [key, group] : groups_) draft.Add(group);
   pb::Recording recording = draft.Finish(briefing);
+  ration_.Plan(draft.Uses(recording), share_, recording);
   for (const ServiceId service : busy_) {
     const auto may_be_its_call = [&](const pb::Recording::Channel& channel) {
       return !channel.inbound() &&

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "engine/recording/ration.h"
 #include "engine/span/host_span.h"
 #include "proto/analysis.pb.h"
 #include "proto/recording.pb.h"
@@ -19,9 +20,10 @@ class RecordingPlanner {
   // messages.
   static constexpr uint32_t kBusy = 128;
 
-  void Add(const HostSpan& span);
+  // `share` is as in HostAnalyzer::Analyze(). While it is low, so is the host's ration.
+  void Add(const HostSpan& span, double share = 1);
   // `wishes` are those of the host's tests.
-  pb::Recording Plan(const pb::Briefing& briefing, const pb::Wishes& wishes) const;
+  pb::Recording Plan(const pb::Briefing& briefing, const pb::Wishes& wishes);
 
  private:
   struct Server {
@@ -45,6 +47,8 @@ class RecordingPlanner {
   absl::flat_hash_map<uint32_t, Group> groups_;
   std::set<ServiceId> busy_;  // the services that have lately had a busy channel
   SpanId now_ = 0;
+  Ration ration_;
+  double share_ = 1;  // over the last minute or so
 };
 
 }  // namespace ripplemap

@@ -12,13 +12,16 @@ void Thinner::SetPlan(const pb::HostPlan& plan) {
   // There are two only while the wish moves from one shard to another.
   const std::string bytes = plan.recording().empty() ? "" : plan.recording(0);
   if (bytes != names_->bytes()) names_ = std::make_shared<const RouteNames>(bytes);
+  if (const uint32_t rationed = names_->recording().channel_limit())
+    channel_limit_ = std::min(channel_limit_, rationed);
 }
 
 Offset Thinner::NeededUntil(const KeyedRoute& route, uint64_t earlier_requests) const {
-  if (whole_ports_.contains(route.port)) return kWholeSpan;
-  // A slow test may read any of the host's replies, and trials on a thinned UDP channel's can't be read at
-  // all.
-  const bool needs_more = route.inbound || route.udp || !whole_ports_.empty();
+  if (channel_limit_ == 0) return kWholeSpan;
+  if (whole_ports_.contains(route.port))
+    return RecordedUntil(earlier_requests, names_->recording().whole_limit());
+  // Trials on a thinned UDP channel's replies can't be read at all.
+  const bool needs_more = route.inbound || route.udp;
   return RecordedUntil(earlier_requests, needs_more ? channel_limit_ : LimitOfCalls(channel_limit_));
 }
 
@@ -56,8 +59,8 @@ std::vector<Offset> Thinner::Cut(SpanId span, std::span<const KeyedRoute> routes
   ends.reserve(routes.size());
   for (const KeyedRoute& route : routes) {
     const uint64_t earlier = earlier_requests_[route.keys.wide];
-    const Offset length = resting.contains(route.keys.wide) ? RecordedUntil(earlier, kSampleLimit)
-                                                            : NeededUntil(route, earlier);
+    Offset length = NeededUntil(route, earlier);
+    if (resting.contains(route.keys.wide)) length = std::min(length, RecordedUntil(earlier, kSampleLimit));
     ends.push_back(std::clamp(kWholeSpan - watched + length, 1, kWholeSpan));
   }
   earlier_requests_ = std::move(requests);
