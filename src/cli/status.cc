@@ -60,10 +60,11 @@ report::Report Describe(const Status& status) {
                                       site.one_machine() ? " (one-machine trial)" : ""),
                           fmt::format("{} of {}", site.hosts_reporting(), site.hosts())});
   }
-  report::Table detectors{"Detectors", {"detector", "site", "hosts", "records/s", "lag (s)"}};
+  report::Table detectors{"Detectors", {"detector", "site", "hosts", "records/s", "lag (s)", "tests shed"}};
   for (const Status::Detector& detector : status.detectors()) {
     detectors.rows.push_back({detector.name(), detector.site(), report::Number(detector.hosts()),
-                              report::Number(detector.records_per_s()), report::Number(detector.lag_s())});
+                              report::Number(detector.records_per_s()), report::Number(detector.lag_s()),
+                              fmt::format("{:.0f}%", 100 * detector.shed())});
   }
   report::Table controllers{"Controllers", {"controller", "site", "has version"}};
   for (const Status::Controller& controller : status.controllers()) {

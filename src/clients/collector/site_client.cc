@@ -1,6 +1,7 @@
 #include "clients/collector/site_client.h"
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 #include <map>
 #include <set>
@@ -47,9 +48,62 @@ std::optional<std::vector<ReplyRecord>> RepliesOf(const pb::ReplyTrials::Server&
   return replies;
 }
 
-void ReadInto(Fleet& fleet, const PieceCopies& piece, Batch (*decode)(std::string_view),
-              std::vector<Batch>& batches) {
-  for (const auto& [index, bytes] : fleet.Fetch(piece)) batches.push_back(decode(bytes));
+void DecodeInto(const Fleet::Fetched& piece, Batch (*decode)(std::string_view), std::vector<Batch>& batches) {
+  if (!piece.failure.empty()) throw Error("{}", piece.failure);
+  for (const auto& [index, bytes] : piece.batches) batches.push_back(decode(bytes));
+}
+
+std::vector<const PieceCopies*> PiecesFor(const WantedSpan& wanted, const HostSpanCopies& copies) {
+  if (wanted.recorded) return copies.recorded(*wanted.recorded);
+  if (copies.state() != SpanState::kComplete) return {};
+  return {copies.flows()};
+}
+
+HostSpan Resolve(const Catalog& catalog, const WantedSpan& wanted, SpanId span,
+                 std::span<const Fleet::Fetched> pieces) {
+  const std::string& name = catalog.host(wanted.host).name();
+  if (!wanted.recorded && pieces.empty()) throw Error("span {} of {} is incomplete", span, name);
+  std::vector<Batch> batches;
+  for (const Fleet::Fetched& piece : pieces) DecodeInto(piece, DecodeForAnalysis, batches);
+  if (!wanted.recorded && std::ranges::any_of(batches, IsThinned))
+    throw MessagesExpired("the messages of span {} of {} have expired", span, name);
+  return ResolveHostSpan(catalog, wanted.host, span, batches);
+}
+
+// Takes one sound copy of each piece's trials, in an order that doesn't depend on who answered. Returns
+// whether all the collectors answered, and soundly.
+bool TakeTrials(const Catalog& catalog, SpanId span, std::span<const Fleet::Answer<pb::ReplyTrials>> answers,
+                TrialsByHost& trials) {
+  bool sound = true;
+  std::vector<std::pair<std::pair<HostId, uint64_t>, const pb::ReplyTrials::Server*>> copies;
+  for (const auto& answer : answers) {
+    sound &= answer.status.ok();
+    if (!answer.status.ok()) continue;
+    for (const pb::ReplyTrials::Server& server : answer.reply.servers()) {
+      const HostId host = catalog.FindHost(server.host());
+      if (host != kNoHost) copies.push_back({{host, server.boot()}, &server});
+    }
+  }
+  std::ranges::stable_sort(copies, {}, [](const auto& copy) { return copy.first; });
+  std::pair<HostId, uint64_t> taken = {kNoHost, 0};
+  for (const auto& [piece, copy] : copies) {
+    if (piece == taken) continue;
+    const std::optional<std::vector<ReplyRecord>> replies = RepliesOf(*copy, span);
+    sound &= replies.has_value();
+    if (!replies) continue;
+    ResolveReplies(catalog, piece.first, span, static_cast<Sensor>(copy->sensor()), *replies, trials);
+    taken = piece;
+  }
+  return sound;
+}
+
+pb::ListRequest RequestToList(SpanId first, SpanId end,
+                              const std::optional<std::vector<std::string>>& hosts) {
+  pb::ListRequest request;
+  request.set_first_span(first);
+  request.set_end_span(end);
+  if (hosts) request.mutable_only()->mutable_names()->Assign(hosts->begin(), hosts->end());
+  return request;
 }
 
 // A collector whose clock was unknown has taken the plans as stale, so they are sent once more.
@@ -91,11 +145,14 @@ SiteClient::SiteClient(CollectorSet collectors) : fleet_(std::make_unique<Fleet>
 SiteClient::~SiteClient() = default;
 
 Listing SiteClient::List(SpanId first, SpanId end, const std::optional<std::vector<std::string>>& hosts) {
-  pb::ListRequest request;
-  request.set_first_span(first);
-  request.set_end_span(end);
-  if (hosts) request.mutable_only()->mutable_names()->Assign(hosts->begin(), hosts->end());
-  return List(request);
+  return List(RequestToList(first, end, hosts));
+}
+
+Listing SiteClient::ListPromptly(SpanId first, SpanId end, const std::vector<std::string>& hosts) {
+  const pb::ListRequest request = RequestToList(first, end, hosts);
+  Listing listing = List(request, /*promptly=*/true);
+  // The slow one may have the only copy of what another has lost.
+  return listing.may_lack_batches && listing.unreachable.size() == 1 ? List(request) : listing;
 }
 
 Listing SiteClient::ListChanges(Micros within) {
@@ -105,8 +162,9 @@ Listing SiteClient::ListChanges(Micros within) {
   return List(request);
 }
 
-Listing SiteClient::List(const pb::ListRequest& request) {
-  const auto answers = fleet_->AskAll(&Stub::AsyncList, request);
+Listing SiteClient::List(const pb::ListRequest& request, bool promptly) {
+  const auto answers =
+      fleet_->AskAll(&Stub::AsyncList, request, promptly ? Fleet::Wait::kForAllButOne : Fleet::Wait::kForAll);
   Listing listing;
   std::vector<CollectorStatus> site(answers.size());
   for (size_t i = 0; i < answers.size(); ++i) {
@@ -132,53 +190,38 @@ Listing SiteClient::List(const pb::ListRequest& request) {
 
 std::vector<Batch> SiteClient::ReadPiece(const PieceCopies& piece) {
   std::vector<Batch> batches;
-  ReadInto(*fleet_, piece, DecodeBatch, batches);
+  DecodeInto(fleet_->Fetch(std::array{&piece}).front(), DecodeBatch, batches);
   return batches;
 }
 
-HostSpan SiteClient::ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) {
-  const std::string& name = catalog.host(host).name();
-  if (listing.StateOf(span, name) != SpanState::kComplete)
-    throw Error("span {} of {} is incomplete", span, name);
-  const HostSpanCopies& copies = listing.host_spans.at({span, name});
-  std::vector<Batch> batches;
-  ReadInto(*fleet_, *copies.flows(), DecodeForAnalysis, batches);
-  if (std::ranges::any_of(batches, IsThinned))
-    throw MessagesExpired("the messages of span {} of {} have expired", span, name);
-  return ResolveHostSpan(catalog, host, span, batches);
-}
-
-HostSpan SiteClient::ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span,
-                                  Source source) {
-  const HostSpanCopies& copies = listing.host_spans.at({span, catalog.host(host).name()});
-  std::vector<Batch> batches;
-  for (const PieceCopies* piece : copies.recorded(source))
-    ReadInto(*fleet_, *piece, DecodeForAnalysis, batches);
-  return ResolveHostSpan(catalog, host, span, batches);
+std::vector<FetchedSpan> SiteClient::Fetch(const Listing& listing, const Catalog& catalog, SpanId span,
+                                           std::span<const WantedSpan> wanted) {
+  std::vector<const PieceCopies*> pieces;
+  std::vector<ptrdiff_t> ends;
+  for (const WantedSpan& one : wanted) {
+    const HostSpanCopies& copies = listing.host_spans.at({span, catalog.host(one.host).name()});
+    std::ranges::copy(PiecesFor(one, copies), std::back_inserter(pieces));
+    ends.push_back(std::ssize(pieces));
+  }
+  std::vector<Fleet::Fetched> fetched = fleet_->Fetch(pieces);
+  const auto all = std::make_move_iterator(fetched.begin());
+  std::vector<FetchedSpan> spans;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    spans.emplace_back(
+        [one = wanted[i], span, own = std::vector(all + (i == 0 ? 0 : ends[i - 1]), all + ends[i])](
+            const Catalog& names) { return Resolve(names, one, span, own); });
+  }
+  return spans;
 }
 
 TrialsByHost SiteClient::ReadReplyTrials(const Catalog& catalog, SpanId span,
                                          std::span<const HostId> clients) {
-  const auto answers = fleet_->AskAll(&Stub::AsyncReadReplyTrials, RequestFor(catalog, span, clients));
-  // One sound copy of each, and in an order that doesn't depend on who answered.
-  std::map<std::pair<HostId, uint64_t>, std::vector<const pb::ReplyTrials::Server*>> servers;
-  for (const auto& answer : answers) {
-    if (!answer.status.ok()) continue;
-    for (const pb::ReplyTrials::Server& server : answer.reply.servers()) {
-      const HostId host = catalog.FindHost(server.host());
-      if (host != kNoHost) servers[{host, server.boot()}].push_back(&server);
-    }
+  pb::ReplyTrialsRequest request = RequestFor(catalog, span, clients);
+  for (request.set_without_copies(true);; request.set_without_copies(false)) {
+    const auto answers = fleet_->AskAll(&Stub::AsyncReadReplyTrials, request, Fleet::Wait::kForAllButOne);
+    TrialsByHost trials;
+    if (TakeTrials(catalog, span, answers, trials) || !request.without_copies()) return trials;
   }
-  TrialsByHost trials;
-  for (const auto& [piece, copies] : servers) {
-    for (const pb::ReplyTrials::Server* copy : copies) {
-      const std::optional<std::vector<ReplyRecord>> replies = RepliesOf(*copy, span);
-      if (!replies) continue;
-      ResolveReplies(catalog, piece.first, span, static_cast<Sensor>(copy->sensor()), *replies, trials);
-      break;
-    }
-  }
-  return trials;
 }
 
 int SiteClient::PushPlans(const pb::PlanPush& push, Micros made_at) {

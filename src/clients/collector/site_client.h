@@ -37,12 +37,24 @@ size_t CountMachines(std::span<const CollectorStatus> site,
 // Whether both copies of some batch may be on the `absent` collectors of a site.
 bool MayLackBatches(std::span<const CollectorStatus> site, const std::set<std::string>& absent);
 
+struct WantedSpan {
+  HostId host = kNoHost;
+  // Without this, the complete records are wanted, for a test. With it, whatever the listing shows of that
+  // source's is. That tells who called, and must never be tested.
+  std::optional<Source> recorded;
+};
+
+// A host's records of one span, still encoded. The call resolves them against the catalog, without servers'
+// reply trials. It throws Error if no copy of some batch could be read, or if a span that is wanted for a
+// test is incomplete. That is MessagesExpired if its records are thinned.
+using FetchedSpan = std::function<HostSpan(const Catalog&)>;
+
 // One site's collectors, as detectors, controllers and operators use them. Thread-safe. Every call blocks,
 // asks the collectors in parallel, and gives up on a silent one after its link's patience. Once a collector
 // has been silent, calls stop waiting for it until it answers again.
 //
-// A detector lists a span, asks every site once for the reply trials of its own hosts, and then calls
-// ReadHostSpan for each of those hosts that is complete.
+// A detector lists a span, asks every site once for the reply trials of its own hosts, and then fetches
+// the records of those hosts, several at a time.
 class SiteClient {
  public:
   static constexpr SpanId kMaxListedSpans = 12;
@@ -53,18 +65,14 @@ class SiteClient {
   // What is stored for spans first to end - 1, for some hosts or for all. Throws Error if no collector
   // answers.
   Listing List(SpanId first, SpanId end, const std::optional<std::vector<std::string>>& hosts = {});
+  // The same, but it leaves out a collector that is far slower than the others, if they hold all batches.
+  Listing ListPromptly(SpanId first, SpanId end, const std::vector<std::string>& hosts);
   // A listing of no span, with the minutes that have got a batch within that time.
   Listing ListChanges(Micros within);
 
-  // The host's complete records, resolved against the catalog, without servers' reply trials. Throws Error
-  // if the listing doesn't show the span complete, or if no copy of some batch can be read now. That is
-  // MessagesExpired if they are thinned, and only ReadRecorded can read them.
-  HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span);
-
-  // Whatever the listing shows of one source's records, complete or not. It tells who called, and must never
-  // be tested. Throws Error if no copy of some batch can be read now.
-  HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span,
-                        Source source);
+  // Takes one call if a single collector holds all that is wanted. The listing must have each of the hosts.
+  std::vector<FetchedSpan> Fetch(const Listing& listing, const Catalog& catalog, SpanId span,
+                                 std::span<const WantedSpan> wanted);
 
   // The trials that this site's servers made in the span on replies to `clients`, which may be in any site.
   // Each comes once. A server's are all left out unless one collector that answers holds its complete piece.
@@ -89,7 +97,7 @@ class SiteClient {
   std::vector<CollectorStatus> Collectors(const pb::StateRequest& request = {});
 
  private:
-  Listing List(const pb::ListRequest& request);
+  Listing List(const pb::ListRequest& request, bool promptly = false);
 
   std::unique_ptr<Fleet> fleet_;
 };

@@ -20,7 +20,7 @@ class Detecting : public testing::Test {
  protected:
   struct Detector {
     Detector(const Sites& sites, const Clock& clock)
-        : workload(clock, sites.size()), scanner(sites, workload, clock, metrics, [] {}) {
+        : workload(clock, sites.size()), scanner(sites, workload, clock, metrics, /*cores=*/2, [] {}) {
       for (const auto& [name, site] : sites) rereaders.emplace_back(name, *site, workload, clock);
     }
     Metrics metrics;

@@ -1,21 +1,21 @@
 #include "roles/detector/pass.h"
 
-#include <tbb/info.h>
-
 #include <algorithm>
-#include <condition_variable>
-#include <mutex>
+#include <future>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "formats/records/thinned.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
-#include "plumbing/tasks/in_parallel.h"
 
 namespace ripplemap::detector {
 namespace {
 
 constexpr size_t kShortestBacklog = 3;
+// A call costs a collector as much as some tens of kilobytes do, and a batch has a few hundred.
+constexpr size_t kBatchesInFetch = 24;
 
 // Long enough to pass over one incomplete span. Flow exporters report in bursts, up to a minute or so apart.
 Micros ReadFor(const HostSpanCopies& copies) {
@@ -24,35 +24,28 @@ Micros ReadFor(const HostSpanCopies& copies) {
   return copies.flows()->source == Source::kAgent ? kWithAgent : kWithExporter;
 }
 
-// Waits until one of the process's cores is free, and has it for its own lifetime.
-class CoreTurn {
- public:
-  CoreTurn() {
-    std::unique_lock lock(mutex_);
-    freed_.wait(lock, [] { return taken_ < tbb::info::default_concurrency(); });
-    ++taken_;
-  }
-  ~CoreTurn() {
-    const std::scoped_lock lock(mutex_);
-    --taken_;
-    freed_.notify_one();
-  }
-  CoreTurn(const CoreTurn&) = delete;
-  CoreTurn& operator=(const CoreTurn&) = delete;
+size_t BatchesIn(const HostSpanCopies& copies) {
+  size_t batches = 0;
+  for (const PieceCopies& piece : copies.pieces) batches += piece.holders.size();
+  return batches;
+}
 
- private:
-  static inline std::mutex mutex_;
-  static inline std::condition_variable freed_;
-  static inline int taken_ = 0;  // under the mutex
-};
+// The collectors that have its first batch, and so most likely the rest.
+std::vector<size_t> HoldersOf(const HostSpanCopies& copies) {
+  const PieceCopies& piece = copies.flows() != nullptr ? *copies.flows() : copies.pieces.front();
+  return piece.holders.empty() ? std::vector<size_t>() : piece.holders.begin()->second;
+}
 
 }  // namespace
 
-Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId newest, Metrics& metrics)
+Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId newest, CpuBudget& budget,
+           const Clock& clock, Metrics& metrics)
     : workload_(workload),
       catalog_(std::move(view.catalog)),
       timeline_(std::move(view.timeline)),
       newest_(newest),
+      budget_(budget),
+      clock_(clock),
       records_(metrics.Counter("detector_records_total", "Requests analysed, at either end")),
       failures_(
           metrics.Counter("detector_failures_total", "Complete spans that could not be read or analysed")),
@@ -66,6 +59,7 @@ Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId n
   std::ranges::stable_sort(hosts_, std::greater<>(),
                            [](const Host& host) { return host.cursor.records_per_s; });
   for (Host& host : hosts_) FindWork(host);
+  FitToBudget();
 }
 
 // Beyond the longest backlog, it looks only where the host is known to have got to by its own clock.
@@ -144,7 +138,31 @@ void Pass::FindWork(Host& host) {
       !spans.empty() && spans.front() > host.cursor.recorded && FirstWanted(host.cursor) > host.cursor.next;
   if (host.searches_again) return workload_.NoteRecorded(host.cursor, spans.back());
   host.spans = std::move(spans);
-  for (const SpanId span : host.spans) work_[span].push_back(&host);
+  // A host whose spans are sealed late, as a flow exporter's are, stays where it is as long as they keep
+  // coming.
+  host.has_more = window.end <= newest_ && (host.spans.empty() || host.spans.back() == window.end - 1);
+}
+
+// Long backlogs are cut, so that the pass ends in time for the other hosts' next span.
+void Pass::FitToBudget() {
+  const auto count_up_to = [&](size_t most) {
+    size_t count = 0;
+    for (const Host& host : hosts_) count += std::min(host.spans.size(), most);
+    return count;
+  };
+  size_t most = kWindowSpans;
+  share_ = budget_.ShareFor(count_up_to(most));
+  while (most > kShortestBacklog && count_up_to(most) > budget_.MostSpans()) --most;
+  for (Host& host : hosts_) {
+    host.has_more |= host.spans.size() > most;
+    host.spans.resize(std::min(host.spans.size(), most));
+    const std::string& name = catalog_->host(host.cursor.host).name();
+    for (const SpanId span : host.spans) {
+      work_[span].jobs.push_back({.host = &host,
+                                  .copies = &windows_[host.window].listing->host_spans.at({span, name}),
+                                  .tested = IsTested(host, span)});
+    }
+  }
 }
 
 bool Pass::IsTested(const Host& host, SpanId span) const {
@@ -153,31 +171,26 @@ bool Pass::IsTested(const Host& host, SpanId span) const {
          timeline_->Knows(span) && span >= std::min(host.cursor.recorded, newest_) - kLongestBacklog;
 }
 
-std::vector<SpanId> Pass::SpansWithWork() const {
-  std::vector<SpanId> spans;
-  for (const auto& [span, hosts] : work_) spans.push_back(span);
-  return spans;
-}
-
-SpanId Pass::OldestOwed() const {
-  SpanId oldest = newest_;
-  for (const Host& host : hosts_) {
-    if (host.spans.size() >= kShortestBacklog) oldest = std::min(oldest, host.spans.front());
-  }
-  return oldest;
-}
-
-SpanId Pass::CarryOwed(std::map<HostId, SpanId>& owed) const {
+Pass::Owed Pass::CarryOwed(std::map<HostId, SpanId>& owed) const {
   const std::map<HostId, SpanId> before = std::exchange(owed, {});
-  SpanId oldest = kMaxSpan;
+  Owed oldest{.backlog = newest_};
   for (const Host& host : hosts_) {
-    SpanId& first = owed[host.cursor.host];
-    first = host.spans.size() >= kShortestBacklog ? host.spans.front() : newest_;
-    if (windows_[host.window].listing && !host.blocked && !host.searches_again) continue;
-    // The cursor alone would blame the detector for a host that has long been silent.
-    if (const auto found = before.find(host.cursor.host); found != before.end())
-      first = std::max(found->second, host.blocked ? EndOfKnown(host) : host.cursor.next);
-    oldest = std::min(oldest, first);
+    const auto found = before.find(host.cursor.host);
+    const std::optional<SpanId> earlier = found == before.end() ? std::nullopt : std::optional(found->second);
+    SpanId first = newest_;
+    if (host.spans.size() >= kShortestBacklog) {
+      first = std::max(host.spans.front(), earlier.value_or(0));
+      oldest.backlog = std::min(oldest.backlog, first);
+    }
+    if (!windows_[host.window].listing || host.blocked || host.searches_again) {
+      // The cursor alone would blame the detector for a host that has long been silent.
+      if (earlier) first = std::max(*earlier, host.blocked ? EndOfKnown(host) : host.cursor.next);
+      oldest.unread = std::min(oldest.unread, first);
+    } else if (host.has_more && host.spans.size() < kShortestBacklog) {
+      if (!earlier) continue;
+      first = *earlier;
+    }
+    owed[host.cursor.host] = first;
   }
   return oldest;
 }
@@ -194,71 +207,137 @@ std::string Pass::Failure() const {
 }
 
 // A site that doesn't answer is left out, which costs power and biases nothing.
-TrialsByHost Pass::GatherReplyTrials(SpanId span) const {
+void Pass::GatherReplyTrials(SpanId span, std::span<Job> jobs) const {
   std::vector<HostId> clients;
-  for (const Host* host : work_.at(span)) {
-    if (IsTested(*host, span)) clients.push_back(host->cursor.host);
+  for (const Job& job : jobs) {
+    if (job.tested) clients.push_back(job.host->cursor.host);
   }
-  if (clients.empty()) return {};
-  std::vector<TrialsByHost> by_site(live_windows_.size());
-  InParallel(by_site.size(), by_site.size(), [&](size_t i) {
-    const Window& live = windows_[live_windows_[i]];
-    if (live.listing) by_site[i] = live.site->ReadReplyTrials(*timeline_->At(span), span, clients);
-  });
-  TrialsByHost all;
-  for (const HostId client : clients) {
-    RoutedTrials& trials = all[client];
-    for (TrialsByHost& site : by_site) {
-      std::ranges::copy(site[client].replies, std::back_inserter(trials.replies));
-      std::ranges::copy(site[client].swaps, std::back_inserter(trials.swaps));
+  if (clients.empty()) return;
+  std::vector<std::future<TrialsByHost>> sites;
+  for (const size_t live : live_windows_) {
+    if (!windows_[live].listing) continue;
+    sites.push_back(std::async(std::launch::async, [&, site = windows_[live].site] {
+      return site->ReadReplyTrials(*timeline_->At(span), span, clients);
+    }));
+  }
+  for (std::future<TrialsByHost>& site : sites) {
+    const TrialsByHost trials = site.get();
+    for (Job& job : jobs) {
+      const auto own = trials.find(job.host->cursor.host);
+      if (own == trials.end()) continue;
+      const auto& [replies, swaps] = own->second;
+      job.trials.replies.insert(job.trials.replies.end(), replies.begin(), replies.end());
+      job.trials.swaps.insert(job.trials.swaps.end(), swaps.begin(), swaps.end());
     }
   }
-  return all;
 }
 
-void Pass::Analyze(SpanId span) {
-  TrialsByHost reply_trials = GatherReplyTrials(span);
-  const std::vector<Host*>& hosts = work_.at(span);
-  for (const Host* host : hosts) reply_trials.try_emplace(host->cursor.host);
-  InParallel(hosts.size(), ThreadsFor(hosts.size()), [&](size_t i) {
-    AnalyzeHost(*hosts[i], span, std::move(reply_trials.at(hosts[i]->cursor.host)));
-  });
+// The jobs have one window.
+void Pass::Fetch(SpanId span, std::span<Job> jobs) const {
+  std::vector<WantedSpan> wanted;
+  for (const Job& job : jobs)
+    wanted.push_back(
+        {job.host->cursor.host, job.tested ? std::nullopt : std::optional(job.copies->recorder())});
+  const Window& window = windows_[jobs.front().host->window];
+  std::vector<FetchedSpan> fetched = window.site->Fetch(*window.listing, *catalog_, span, wanted);
+  for (size_t i = 0; i < jobs.size(); ++i) jobs[i].records = std::move(fetched[i]);
+}
+
+// Hosts whose records are on the same collectors are fetched together. The groups keep the order of their
+// first hosts, so the busiest start first, and all collectors are asked from the start.
+void Pass::FormGroups(SpanId span, std::vector<Job>& jobs, std::vector<Group>& groups) {
+  struct Draft {
+    std::vector<Job> jobs;
+    size_t batches = 0;
+  };
+  std::vector<Draft> drafts;
+  std::map<std::tuple<size_t, bool, std::vector<size_t>>, size_t> open;
+  for (Job& job : jobs) {
+    const std::tuple kind(job.host->window, job.host->spans.size() == 1, HoldersOf(*job.copies));
+    size_t& place = open.try_emplace(kind, drafts.size()).first->second;
+    if (place < drafts.size() && drafts[place].batches >= kBatchesInFetch) place = drafts.size();
+    if (place == drafts.size()) drafts.emplace_back();
+    drafts[place].batches += BatchesIn(*job.copies);
+    drafts[place].jobs.push_back(std::move(job));
+  }
+  auto end = jobs.begin();
+  for (Draft& draft : drafts) {
+    const auto first = std::exchange(end, std::ranges::move(draft.jobs, end).out);
+    groups.push_back({span, {first, end}});
+  }
+}
+
+void Pass::NoteDone(SpanWork& work, const std::function<void(SpanId)>& on_done) {
+  const std::scoped_lock lock(done_mutex_);
+  --work.unfinished;
+  for (auto next = work_.upper_bound(done_through_); next != work_.end() && next->second.unfinished == 0;
+       ++next)
+    on_done(done_through_ = next->first);
+}
+
+void Pass::Analyze(const std::stop_token& stop, const std::function<void(SpanId)>& on_done) {
+  std::vector<Group> groups;
+  for (auto& [span, work] : work_) {
+    work.unfinished = work.jobs.size();
+    FormGroups(span, work.jobs, groups);
+  }
+  std::ranges::stable_partition(groups,
+                                [](const Group& group) { return group.jobs[0].host->spans.size() == 1; });
+  Conveyor conveyor;
+  std::set<SpanId> begun;
+  for (const Group& group : groups) {
+    SpanWork& work = work_.at(group.span);
+    // A span's first fetch asks for the trials at once, while the others are under way.
+    conveyor.AddFetch([this, &group, &work, leads = begun.insert(group.span).second] {
+      if (!leads) Fetch(group.span, group.jobs);
+      std::call_once(work.has_trials, [&] { GatherReplyTrials(group.span, work.jobs); });
+      if (leads) Fetch(group.span, group.jobs);
+    });
+    for (Job& job : group.jobs) {
+      const auto analyze = [this, &group, &job, &work, &on_done] {
+        AnalyzeHost(group.span, std::move(job));
+        NoteDone(work, on_done);
+      };
+      job.host->last_job = conveyor.AddJob(analyze, BatchesIn(*job.copies), job.host->last_job);
+    }
+  }
+  conveyor.Run(budget_.cores(), stop);
+  budget_.Note(analysed_, share_, analysed_for_);
 }
 
 // Whether a span is thinned depends only on when it arrived, so leaving it out biases nothing.
-std::optional<HostSpan> Pass::ReadToTest(const Host& host, SpanId span, const Catalog& catalog) try {
-  if (!IsTested(host, span)) return std::nullopt;
-  const Window& window = windows_[host.window];
-  return window.site->ReadHostSpan(*window.listing, catalog, host.cursor.host, span);
+std::optional<HostSpan> Pass::ResolveToTest(const FetchedSpan& records, const Catalog& catalog) try {
+  return records(catalog);
 } catch (const MessagesExpired&) {
   expired_.Increment();
   return std::nullopt;
 }
 
-void Pass::AnalyzeHost(Host& host, SpanId span, RoutedTrials trials) {
-  const std::optional<Workload::Job> job = workload_.Begin(host.cursor, span);
-  const Window& window = windows_[host.window];
-  host.stopped = host.stopped || !job;
-  if (host.stopped || !job || !window.listing) return;
-  const HostSpanCopies& copies =
-      window.listing->host_spans.at({span, catalog_->host(host.cursor.host).name()});
+void Pass::AnalyzeHost(SpanId span, Job job) {
+  Host& host = *job.host;
+  const std::optional<Workload::Job> given = workload_.Begin(host.cursor, span);
+  host.stopped = host.stopped || !given;
+  if (host.stopped || !given) return;
+  const HostSpanCopies& copies = *job.copies;
+  const Micros start = clock_.Steady();
   try {
-    std::optional<HostSpan> tested = ReadToTest(host, span, *job->catalog);
+    std::optional<HostSpan> tested = job.tested ? ResolveToTest(job.records, *given->catalog) : std::nullopt;
     if (!tested) {
-      HostSpan records = window.site->ReadRecorded(*window.listing, *job->catalog, host.cursor.host, span,
-                                                   copies.recorder());
+      if (std::exchange(job.tested, false)) Fetch(span, {&job, 1});
       return workload_.FinishUntested(host.cursor, span, RecordedPortion(copies, copies.recorder()),
-                                      host.cursor.analyzer->Sight(std::move(records)));
+                                      host.cursor.analyzer->Sight(job.records(*given->catalog)));
     }
     HostSpan& records = *tested;
-    std::move(trials).MoveInto(records);
+    std::move(job.trials).MoveInto(records);
     const size_t count = RequestCount(records);
-    const CoreTurn turn;
-    workload_.Finish(host.cursor,
-                     host.cursor.analyzer->Analyze(*job->catalog, *job->briefing, std::move(records)),
-                     {.source = copies.flows()->source, .batches = copies.flows()->holders.size()}, count,
-                     ReadFor(copies));
+    workload_.Finish(
+        host.cursor,
+        host.cursor.analyzer->Analyze(*given->catalog, *given->briefing, std::move(records), share_),
+        {.source = copies.flows()->source, .batches = copies.flows()->holders.size()}, count,
+        ReadFor(copies));
     records_.Increment(static_cast<double>(count));
+    ++analysed_;
+    analysed_for_ += clock_.Steady() - start;
   } catch (const Error& error) {
     failures_.Increment();
     host.failure = error.what();
@@ -269,8 +348,6 @@ void Pass::AnalyzeHost(Host& host, SpanId span, RoutedTrials trials) {
   }
 }
 
-// A host whose spans are sealed late, as a flow exporter's are, stays where it is as long as they keep
-// coming.
 bool Pass::Finish() {
   bool more = false;
   for (const Host& host : hosts_) {
@@ -283,7 +360,7 @@ bool Pass::Finish() {
       if (host.cursor.next > 0 && end <= host.cursor.recorded - kLongestBacklog)
         workload_.FinishUntested(host.cursor, end - 1, /*portion=*/{}, {});
     }
-    more = more || (end <= newest_ && (host.spans.empty() || host.spans.back() == end - 1));
+    more = more || host.has_more;
   }
   return more;
 }

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <tbb/global_control.h>
+#include <tbb/info.h>
 
 #include <deque>
 
@@ -21,6 +22,7 @@ namespace {
 constexpr const char* kLeaderPart = "leader";
 constexpr Micros kSyncPause = 250 * kMillisecond;
 constexpr Micros kScanPause = 100 * kMillisecond;
+constexpr size_t kLeastThreads = 8;  // sites are listed side by side
 
 // Spans are found by the time of day, so a detector whose clock is far off would find none.
 class CorrectedClock final : public Clock {
@@ -39,7 +41,7 @@ class Detector {
         controllers_(node.config.controllers(), node.credentials, /*patience=*/0),
         sites_(DialSites(node)),
         watches_(WatchSites(node)),
-        scanner_(sites_, workload_, clock_, node.metrics, [this] { sync_thread_.Wake(); }),
+        scanner_(sites_, workload_, clock_, node.metrics, cores_, [this] { sync_thread_.Wake(); }),
         sync_thread_(kSyncPause, [this](const std::stop_token&) { Sync(); }),
         scan_thread_(kScanPause, [this](const std::stop_token& stop) noexcept { scanner_.Step(stop); }) {
     for (const auto& [name, site] : sites_) {
@@ -66,14 +68,6 @@ class Detector {
     return watches;
   }
 
-  // TBB starts another thread whenever the last pass's have yet to fall asleep, and each keeps memory for
-  // good.
-  void LimitThreads(size_t hosts) {
-    const size_t threads = detector::Pass::ThreadsFor(hosts);
-    if (std::exchange(threads_, threads) != threads)
-      pool_ = std::make_unique<tbb::global_control>(tbb::global_control::max_allowed_parallelism, threads);
-  }
-
   void Sync() {
     std::string problem;
     try {
@@ -84,6 +78,10 @@ class Detector {
       request.set_lag_s(static_cast<double>(scanner_.lag()) / kSecond);
       node_.metrics.Gauge("detector_lag_seconds", "From a span's end until its reports were ready")
           .Set(request.lag_s());
+      request.set_shed(scanner_.shed());
+      node_.metrics
+          .Gauge("detector_shed_ratio", "The share of its tests' work that it leaves out for want of CPU")
+          .Set(request.shed());
       for (const auto& [site, watch] : watches_) {
         if (const std::string why = watch.problem(); !why.empty())
           (*request.mutable_unreadable_sites())[site] = why;
@@ -97,7 +95,6 @@ class Detector {
       });
       node_.metrics.Gauge("detector_hosts", "Hosts that this detector analyses")
           .Set(reply.assignments_size());
-      LimitThreads(reply.assignments_size());
       clock_.correction = reply.clock_correction_us();
       node_.metrics.SetProblem(
           "clock", clock_.correction == 0 ? "" : fmt::format("{} s off", -clock_.correction / kSecond));
@@ -110,9 +107,11 @@ class Detector {
     node_.metrics.SetProblem(kLeaderPart, problem);
   }
 
-  size_t threads_ = detector::Pass::ThreadsFor(0);
-  std::unique_ptr<tbb::global_control> pool_ =
-      std::make_unique<tbb::global_control>(tbb::global_control::max_allowed_parallelism, threads_);
+  const size_t cores_ = tbb::info::default_concurrency();
+  // TBB starts another thread whenever the last pass's have yet to fall asleep, and each keeps memory for
+  // good.
+  const tbb::global_control pool_{tbb::global_control::max_allowed_parallelism,
+                                  std::max(cores_, kLeastThreads)};
   const Node& node_;
   const NodePlace place_;
   CorrectedClock clock_;

@@ -6,36 +6,27 @@
 
 namespace ripplemap::detector {
 
-Scanner::Scanner(const Sites& sites, Workload& workload, const Clock& clock, Metrics& metrics,
+Scanner::Scanner(const Sites& sites, Workload& workload, const Clock& clock, Metrics& metrics, size_t cores,
                  std::function<void()> on_reports)
     : sites_(sites),
       workload_(workload),
       clock_(clock),
       metrics_(metrics),
-      on_reports_(std::move(on_reports)) {}
+      on_reports_(std::move(on_reports)),
+      budget_(cores) {}
 
-// Hosts that did not complete the span before are not waited for. Those of other detectors are only counted.
+// Hosts that did not seal the span before are not waited for. It goes by the collectors' counts of seals
+// alone, since it is asked up to ten times a second.
 bool Scanner::IsSealedEverywhere(SpanId span) const {
-  const Workload::View view = workload_.view();
   std::vector<Window> windows;
-  for (const auto& [name, site] : sites_) {
-    Window& window = windows.emplace_back(Window{name, site.get(), span - 1, span + 1});
-    for (const Workload::Cursor& cursor : view.cursors) {
-      const pb::Catalog::Host& host = view.catalog->host(cursor.host);
-      if (host.site() == name) window.hosts.push_back(host.name());
-    }
-  }
+  for (const auto& [name, site] : sites_) windows.push_back({name, site.get(), span - 1, span + 1});
   ListAll(windows);
   bool any = false;
   for (Window& window : windows) {
     if (!window.listing) continue;
-    Listing& listing = *window.listing;
-    if (listing.seals[span] < listing.seals[span - 1]) return false;
-    any = any || listing.seals[span] > 0;
-    for (const auto& [key, copies] : listing.host_spans) {
-      if (copies.state() == SpanState::kComplete && listing.StateOf(span, key.second) == SpanState::kPending)
-        return false;
-    }
+    std::map<SpanId, uint32_t>& seals = window.listing->seals;
+    if (seals[span] < seals[span - 1]) return false;
+    any = any || seals[span] > 0;
   }
   return any;
 }
@@ -85,6 +76,7 @@ void Scanner::Scan(const std::stop_token& stop) {
   if (view.cursors.empty()) {
     unread_ = held_back;
     lag_ = 0;
+    shed_ = 0;
     owed_.clear();
     metrics_.SetProblem("records", "");  // any was with hosts that are another detector's now
     metrics_.SetOutsideProblem("listing", "");
@@ -92,20 +84,21 @@ void Scanner::Scan(const std::stop_token& stop) {
   }
   scanned_ = newest;
 
-  Pass pass(sites_, workload_, std::move(view), newest, metrics_);
-  const SpanId owed = pass.OldestOwed();
-  const SpanId unread = std::min(held_back, pass.CarryOwed(owed_));
-  for (const SpanId span : pass.SpansWithWork()) {
-    if (stop.stop_requested()) return;
-    pass.Analyze(span);
-    if (span >= owed) {
-      lag_ = std::max(AgeOf(span), span == owed ? 0 : lag_.load());
+  Pass pass(sites_, workload_, std::move(view), newest, budget_, clock_, metrics_);
+  const Pass::Owed owed = pass.CarryOwed(owed_);
+  const SpanId unread = std::min(held_back, owed.unread);
+  bool paid = false;
+  pass.Analyze(stop, [&](SpanId span) {
+    if (span >= owed.backlog) {
+      lag_ = std::exchange(paid, true) ? std::max(AgeOf(span), lag_.load()) : AgeOf(owed.backlog);
       unread_ = unread;
     }
     busy_since_ = clock_.Steady();
     on_reports_();
-  }
-  if (owed == newest) lag_ = AgeOf(newest);
+  });
+  if (stop.stop_requested()) return;
+  if (!paid) lag_ = AgeOf(owed.backlog);
+  shed_ = 1 - pass.share();
   unread_ = unread;
   behind_ = pass.Finish();
   metrics_.SetProblem("records", pass.Failure());

@@ -1,5 +1,5 @@
 // Which spans get their turn, and when.
-#include <gtest/gtest-spi.h>
+#include <absl/synchronization/notification.h>
 
 #include "roles/detector/detector_fixture.h"
 
@@ -155,23 +155,52 @@ TEST_F(Detecting, SpansOnTwoCollectorsThatAreOutOfReachAreWaitedFor) {
   EXPECT_EQ(counted_[0], AllThrough(44));
 }
 
-// So its cores are idle whenever the collectors are busy, however far behind it is.
-TEST_F(Detecting, KnownIssueNoSpanIsReadUntilTheLastIsAnalysed) {
+TEST_F(Detecting, LaterSpansAreFetchedWhileOneIsAnalysed) {
   RunThrough(1);
   ScriptedSite& east = site("east");
   east.down = true;
   RunThrough(6);
   east.down = false;
-  east.reads = 0;
-  std::atomic<int> begun = 0;
-  east.on_read = [&] {
-    if (east.reads > 1) return;
-    SleepFor(100 * kMillisecond);
-    begun = east.reads.load();
+  absl::Notification last_fetched;
+  east.on_fetch = [&](SpanId span) {
+    if (span == kStart + 6) last_fetched.Notify();
+  };
+  east.on_read = [&] { EXPECT_TRUE(last_fetched.WaitForNotificationWithTimeout(absl::Seconds(5))); };
+  RunThrough(7);
+  EXPECT_EQ(counted_[0], AllThrough(7));
+}
+
+TEST_F(Detecting, ASlowFetchHoldsUpNoOtherHost) {
+  RunThrough(1);
+  site("east").down = site("west").down = true;
+  RunThrough(6);
+  site("east").down = site("west").down = false;
+  absl::Notification west_analysed;
+  site("west").on_read = [&] {
+    if (site("west").reads == 8) west_analysed.Notify();
+  };
+  site("east").on_fetch = [&](SpanId span) {
+    if (span == kStart + 2) {
+      EXPECT_TRUE(west_analysed.WaitForNotificationWithTimeout(absl::Seconds(5)));
+    }
   };
   RunThrough(7);
   EXPECT_EQ(counted_[0], AllThrough(7));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(begun, 1), "begun");
+}
+
+TEST_F(Detecting, ABacklogThatWouldTakeLongIsCaughtUpWithFewerTests) {
+  site("east").on_read = [&] { clock_.Advance(2 * kSecond); };
+  const Scanner& scanner = detectors_.at("d1").scanner;
+  RunThrough(3);
+  EXPECT_EQ(scanner.shed(), 0);
+  site("east").down = site("west").down = true;
+  RunThrough(14);
+  site("east").down = site("west").down = false;
+  RunThrough(15);
+  EXPECT_GT(scanner.shed(), 0.5);
+  RunThrough(30);
+  EXPECT_EQ(scanner.shed(), 0);
+  EXPECT_EQ(counted_[0], AllThrough(30));
 }
 
 }  // namespace

@@ -84,8 +84,23 @@ struct ScriptedSite final : Site {
     piece.set_content(source == Source::kExporter ? 1 : 0);
   }
 
-  HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
-    EXPECT_EQ(listing.StateOf(span, catalog.host(host).name()), SpanState::kComplete);
+  std::vector<FetchedSpan> Fetch(const Listing& listing, const Catalog& catalog, SpanId span,
+                                 std::span<const WantedSpan> wanted) override {
+    std::vector<FetchedSpan> spans;
+    ++fetches;
+    for (const WantedSpan& one : wanted) {
+      if (!one.recorded) {
+        EXPECT_EQ(listing.StateOf(span, catalog.host(one.host).name()), SpanState::kComplete);
+        on_fetch(span);
+      }
+      spans.emplace_back([this, one, span](const Catalog& names) {
+        return one.recorded ? Recorded(one.host, span, *one.recorded) : Complete(names, one.host, span);
+      });
+    }
+    return spans;
+  }
+
+  HostSpan Complete(const Catalog& catalog, HostId host, SpanId span) {
     if (unreadable.contains({catalog.host(host).name(), span})) throw Error("no copy can be read");
     if (thinned.contains({catalog.host(host).name(), span})) throw MessagesExpired("it is thinned");
     ++reads;
@@ -99,8 +114,7 @@ struct ScriptedSite final : Site {
             {.inbound = true, .service = 0, .peers = {{}}, .requests = std::vector<Message>(connections)}}};
   }
 
-  HostSpan ReadRecorded(const Listing& /*listing*/, const Catalog& /*catalog*/, HostId host, SpanId span,
-                        Source from) override {
+  HostSpan Recorded(HostId host, SpanId span, Source from) const {
     HostSpan records = {.host = host, .span = span, .owners = {{}}};
     if (has_visitors)
       records.other.push_back({.kind = OtherTraffic::Kind::kOutside,
@@ -147,10 +161,12 @@ struct ScriptedSite final : Site {
   SpanId cut_at = std::numeric_limits<SpanId>::max();  // no span has arrived from this one on
   std::pair<SpanId, SpanId> off;                       // nothing was recorded from the first until the second
   SpanId set_back_at = 0, set_back_to = 0;
-  std::function<void()> on_read = [] {};
+  std::function<void(SpanId)> on_fetch = [](SpanId) {};
+  std::function<void()> on_read = [] {};  // as a span is decoded for its tests
   size_t connections = 0;
   Micros sealed_after = kSealGrace;
   std::set<std::pair<std::string, SpanId>> unsealed, lossy, unreadable, thinned;
+  std::atomic<int> fetches = 0;
   std::atomic<int> reads = 0;
   std::vector<uint32_t> catalog_versions;  // for each of host 0's spans
 };

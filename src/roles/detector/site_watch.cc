@@ -9,7 +9,8 @@
 namespace ripplemap::detector {
 namespace {
 
-constexpr Micros kPause = 250 * kMillisecond;
+// Every detector asks every collector, so this is most of what an idle one does.
+constexpr Micros kPause = kSecond;
 
 bool Answers(const CollectorStatus& collector) { return collector.error.empty(); }
 

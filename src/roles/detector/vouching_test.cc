@@ -87,6 +87,17 @@ TEST_F(Detecting, ASilentHostAddsNoLagWhenItsSiteMissesOnePass) {
   EXPECT_LT(detectors_.at("d1").scanner.lag(), 2 * kSpanLength);
 }
 
+TEST_F(Detecting, RecordsThatComeLateAreNotTheDetectorsLag) {
+  site("east").cut_at = kStart + 2;
+  RunThrough(40);
+  site("east").cut_at = std::numeric_limits<SpanId>::max();
+  Micros worst = 0;
+  site("east").on_read = [&] { worst = std::max(worst, detectors_.at("d1").scanner.lag()); };
+  RunThrough(43);
+  EXPECT_EQ(counted_[0], AllThrough(43));
+  EXPECT_LT(worst, 3 * kSpanLength);
+}
+
 TEST_F(Detecting, LagGrowsWhileHostsWaitForTheLeaderToTakeTheirReports) {
   RunThrough(1);
   leader_up_ = false;

@@ -35,7 +35,7 @@ TEST_F(Reading, ASpanIsCompleteOnlyWithItsSealAndEveryBatch) {
   EXPECT_EQ(State(), SpanState::kPending);
   agent_.Send({.piece = {span_}, .index = 2, .seal = Seal{}});
   EXPECT_EQ(State(), SpanState::kPending);
-  EXPECT_THAT([&] { client_.ReadHostSpan(ListAll(), catalog_, 0, span_); }, FailsWith("incomplete"));
+  EXPECT_THAT([&] { Read(ListAll(), catalog_, span_); }, FailsWith("incomplete"));
   EXPECT_EQ(CountReplyTrials(), 0);
   agent_.Send({.piece = {span_}, .index = 1});
   EXPECT_EQ(State(), SpanState::kComplete);
@@ -44,7 +44,7 @@ TEST_F(Reading, ASpanIsCompleteOnlyWithItsSealAndEveryBatch) {
 TEST_F(Reading, ASpanWithDropsIsLostAndGivesNoReplyTrials) {
   agent_.SendSpan(span_, {.dropped = 1});
   EXPECT_EQ(State(), SpanState::kLost);
-  EXPECT_THAT([&] { client_.ReadHostSpan(ListAll(), catalog_, 0, span_); }, FailsWith("incomplete"));
+  EXPECT_THAT([&] { Read(ListAll(), catalog_, span_); }, FailsWith("incomplete"));
   EXPECT_EQ(CountReplyTrials(), 0);
 }
 
@@ -74,7 +74,7 @@ TEST_F(Reading, EachFlowAndReplyTrialComesOnceDespiteCopiesAndRetries) {
   agent_.SendSpan(span_);
   agent_.SendSpan(span_ + 1);
   ASSERT_EQ(State(), SpanState::kComplete);
-  const HostSpan span = client_.ReadHostSpan(ListAll(), catalog_, 0, span_);
+  const HostSpan span = Read(ListAll(), catalog_, span_);
   EXPECT_EQ(RequestCount(span), flows);
   EXPECT_GT(replies, 0);
   EXPECT_EQ(CountReplyTrials(), replies);
@@ -101,10 +101,10 @@ TEST_F(Reading, ASpanThatCanNoLongerBeReadThrowsRatherThanComingShort) {
   ASSERT_EQ(State(), SpanState::kComplete);
   const Listing listing = ListAll();
   site_.Crash(0);
-  EXPECT_EQ(client_.ReadHostSpan(listing, catalog_, 0, span_).span, span_);
+  EXPECT_EQ(Read(listing, catalog_, span_).span, span_);
   site_.Crash(1);
   site_.Crash(2);
-  EXPECT_THAT([&] { client_.ReadHostSpan(listing, catalog_, 0, span_); }, FailsWith("can be read now"));
+  EXPECT_THAT([&] { Read(listing, catalog_, span_); }, FailsWith("can be read now"));
   EXPECT_THAT([&] { ListAll(); }, FailsWith("no collector answers"));
 }
 
@@ -119,7 +119,7 @@ TEST_F(Reading, AnExportersSpanDoesNotWaitForAnOldInjectorsTrials) {
   flow.coin = {.odds = 100, .hold_us = 3000, .marked = true};
   Append({.header = {{span_, "h0", 2}, 0, Source::kInjector}, .flows = {flow}});
   EXPECT_EQ(State(), SpanState::kComplete);
-  const HostSpan span = client_.ReadHostSpan(ListAll(), catalog_, 0, span_);
+  const HostSpan span = Read(ListAll(), catalog_, span_);
   EXPECT_EQ(span.channels.at(0).requests.size(), 1);
 }
 

@@ -250,7 +250,7 @@ TEST_F(ThinnedSite, RestoresAndQueriesItsBatchesButGivesNoneToATest) {
   ASSERT_EQ(stored.get_future().get(), "");
   const Catalog catalog = SampleCatalog();
   const auto list = [&] { return client_.List(span, span + 1); };
-  EXPECT_GT(RequestCount(client_.ReadHostSpan(list(), catalog, 0, span)), 0);
+  EXPECT_GT(RequestCount(Read(list(), catalog, span)), 0);
 
   PassTime(2 * kMinute);
   for (size_t i = 0; i < site_.size(); ++i)
@@ -260,8 +260,8 @@ TEST_F(ThinnedSite, RestoresAndQueriesItsBatchesButGivesNoneToATest) {
   site_.Start(0);
   ASSERT_TRUE(AllCaughtUp());
   EXPECT_GE(list().CountBatches(/*least_copies=*/2).at(span), 1);
-  EXPECT_THROW(client_.ReadHostSpan(list(), catalog, 0, span), MessagesExpired);
-  EXPECT_FALSE(client_.ReadRecorded(list(), catalog, 0, span, Source::kAgent).channels.empty());
+  EXPECT_THROW(Read(list(), catalog, span), MessagesExpired);
+  EXPECT_FALSE(Read(list(), catalog, span, Source::kAgent).channels.empty());
   const std::vector<Batch> found = Query({.until = SpanStart(span + 2)});
   ASSERT_EQ(found.size(), 1);
   EXPECT_TRUE(SameBatch(found[0], DecodeBatch(ThinBatch(bytes).value())));

@@ -47,6 +47,12 @@ class SiteFixture : public testing::Test {
 
   Listing ListAll() { return client_.List(span_, span_ + SiteClient::kMaxListedSpans); }
 
+  // The records of the catalog's first host.
+  HostSpan Read(const Listing& listing, const Catalog& catalog, SpanId span,
+                std::optional<Source> recorded = {}) {
+    return client_.Fetch(listing, catalog, span, std::array{WantedSpan{0, recorded}}).at(0)(catalog);
+  }
+
   size_t FewestCopies() {
     size_t fewest = site_.size();
     for (const auto& [key, copies] : ListAll().host_spans) {

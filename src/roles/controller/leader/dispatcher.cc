@@ -46,7 +46,8 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
   const std::scoped_lock lock(mutex_);
   const Micros correction = clocks_.NoteDetector(
       detector, {.machine = request.machine(), .kernel = request.kernel()}, request.clock_us());
-  Detector heard{.site = request.site(), .heard_at = clock_.Steady(), .lag_s = request.lag_s()};
+  Detector heard{
+      .site = request.site(), .heard_at = clock_.Steady(), .lag_s = request.lag_s(), .shed = request.shed()};
   Detector& known = detectors_[detector];
   for (const auto& [site, reason] : request.unreadable_sites()) {
     const auto before = known.outages.find(site);
@@ -288,6 +289,7 @@ std::vector<pb::ClusterStatus::Detector> Dispatcher::Detectors() const {
     entry.set_name(name);
     entry.set_site(detector.site);
     entry.set_lag_s(detector.lag_s);
+    entry.set_shed(detector.shed);
     for (const Host& host : hosts_) {
       if (host.detector != name) continue;
       entry.set_hosts(entry.hosts() + 1);

@@ -81,6 +81,7 @@ class Dispatcher {
     std::string site;
     Micros heard_at = 0;
     double lag_s = 0;
+    double shed = 0;
     std::map<std::string, Outage> outages;  // by the site that it can't read
   };
 
