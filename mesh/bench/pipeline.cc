@@ -1,24 +1,20 @@
 #include "mesh/bench/pipeline.h"
 
-#include <tbb/info.h>
-
 #include <algorithm>
 #include <csignal>
 #include <deque>
 #include <fstream>
 #include <future>
 
-#include "formats/records/resolve.h"
 #include "formats/records/seal_time.h"
 #include "mesh/bench/agents.h"
+#include "mesh/bench/analysis.h"
 #include "mesh/bench/cluster_watch.h"
 #include "mesh/bench/live_feed.h"
 #include "mesh/bench/observer.h"
 #include "mesh/score/score.h"
-#include "mesh/sim/method/engine_method.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/stop_signal.h"
-#include "plumbing/tasks/in_parallel.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -41,41 +37,6 @@ double Imbalance(const pb::ClusterStatus& status) {
   return sum == 0 ? 0 : most * status.detectors_size() / sum;
 }
 
-void Analyze(const Catalog& catalog, const std::vector<Batch>& hosts, EngineMethod& engine) {
-  TrialsByHost trials;
-  for (HostId id = 0; id < hosts.size(); ++id) {
-    trials.try_emplace(id);
-    ResolveReplies(catalog, id, hosts[id].header.piece.span, hosts[id].header.sensor, hosts[id].replies,
-                   trials);
-  }
-  InParallel(hosts.size(), tbb::info::default_concurrency(), [&](size_t id) {
-    HostSpan span = ResolveHostSpan(catalog, id, hosts[id].header.piece.span, {&hosts[id], 1});
-    std::move(trials.at(id)).MoveInto(span);
-    engine.AnalyzeShipped(std::move(span));
-  });
-}
-
-// As in a cluster, a span's plans first apply to the span after the next.
-std::deque<SpanFeed> SimulateBeforehand(Traffic& traffic, int seconds) {
-  EngineMethod engine(std::make_shared<const Catalog>(traffic.catalog().data()), {});
-  std::deque<SpanFeed> feeds;
-  sim::SealedSpan next = traffic.NextSpan();
-  while (SpanStart(std::ssize(feeds)) < seconds * kSecond) {
-    auto round = std::async(std::launch::async, [&, span = std::move(next)]() mutable {
-      const Micros end = SpanStart(span.span() + 1);
-      std::vector<Batch> hosts = traffic.RecordsOf(std::move(span));
-      Analyze(traffic.catalog(), hosts, engine);
-      feeds.push_back(EncodeFeed(std::move(hosts)));
-      return engine.RoundForShippers(end + kSealGrace);
-    });
-    next = traffic.NextSpan();
-    for (const pb::HostPlan& plan : round.get().plans) traffic.Apply(plan);
-    fmt::print(stderr, "{:4} s simulated: a span has {:.1f} MB\n", Seconds(SpanStart(std::ssize(feeds))),
-               feeds.back().bytes / 1e6);
-  }
-  return feeds;
-}
-
 std::deque<SpanFeed> Prepare(Traffic& traffic, const PipelineOptions& options) {
   std::deque<SpanFeed> feeds;
   if (std::ifstream file{options.feed, std::ios::binary}) {
@@ -83,7 +44,12 @@ std::deque<SpanFeed> Prepare(Traffic& traffic, const PipelineOptions& options) {
       feeds.push_back(ReadFeed(file, traffic.catalog().host_count()));
     return feeds;
   }
-  if (options.beforehand) feeds = SimulateBeforehand(traffic, options.seconds);
+  const auto keep = [&](SpanFeed feed) {
+    fmt::print(stderr, "{:4} s simulated: a span has {:.1f} MB\n", Seconds(SpanStart(std::ssize(feeds) + 1)),
+               feed.bytes / 1e6);
+    feeds.push_back(std::move(feed));
+  };
+  if (options.beforehand) SimulateBeforehand(traffic, options.seconds, keep);
   if (options.feed.empty()) return feeds;
   std::ofstream file(options.feed, std::ios::binary);
   for (const SpanFeed& feed : feeds) WriteFeed(feed, file);

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "mesh/bench/analysis.h"
 #include "mesh/bench/exports.h"
 #include "mesh/bench/ingest.h"
 #include "mesh/bench/pipeline.h"
@@ -95,6 +96,18 @@ void AddPipeline(CLI::App& parent) {
   command.callback([options] { fmt::print("{}\n", bench::BenchPipeline(*options).dump()); });
 }
 
+void AddAnalysis(CLI::App& parent) {
+  auto options = std::make_shared<bench::PipelineOptions>();
+  auto share = std::make_shared<double>(1);
+  CLI::App& command = *parent.add_subcommand("analysis", "Measure the detectors' work, without a cluster");
+  AddTrafficOptions(command, options->traffic);
+  command.add_option("--seconds", options->seconds, "How much traffic")->check(CLI::Range(60, kMostSeconds));
+  command.add_option("--feed", options->feed, "Keep the traffic in this file, or read it from there");
+  command.add_option("--share", *share, "Do only this much of the tests' work, as under overload")
+      ->check(NumberRange(0.01, 1));
+  command.callback([options, share] { bench::BenchAnalysis(*options, *share); });
+}
+
 void AddRounds(CLI::App& parent) {
   auto options = std::make_shared<bench::RoundsOptions>();
   CLI::App& command = *parent.add_subcommand("rounds", "Measure the controllers on a large estate");
@@ -172,6 +185,7 @@ void AddBenchCommand(CLI::App& app) {
   command->require_subcommand(1);
   AddIngest(*command);
   AddPipeline(*command);
+  AddAnalysis(*command);
   AddRounds(*command);
   AddExports(*command);
   AddQuestions(*command);

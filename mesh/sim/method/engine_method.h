@@ -37,10 +37,10 @@ class EngineMethod final : public Method {
   }
 
   // These two are for a caller that does the agents' part itself.
-  void AnalyzeShipped(ripplemap::HostSpan span) {
+  void AnalyzeShipped(ripplemap::HostSpan span, double share = 1) {
     const ripplemap::HostId id = span.host;
     HostState& host = hosts_[id];
-    reports_[id] = host.analyzer.Analyze(*catalog_, host.briefing, std::move(span));
+    reports_[id] = host.analyzer.Analyze(*catalog_, host.briefing, std::move(span), share);
   }
 
   ripplemap::RoundResult RoundForShippers(ripplemap::Micros now) {
