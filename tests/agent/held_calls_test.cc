@@ -187,6 +187,45 @@ TEST_F(HeldCalls, ARequestMeetsOneHoldOfItsOwnAgentAtMost) {
   EXPECT_GT(std::min(held[0], held[1]), 0U);
 }
 
+TEST_F(HeldCalls, ARequestThatOutlastsTheRestMeetsOneHoldToo) {
+  constexpr Micros kRest = 10 * kMillisecond;
+  plan_.mutable_instances(0)->set_longest_request_ms(kRest / kRestInRequests / kMillisecond);
+  SetKeen(*calls_.mutable_on_replies());
+  Load();
+  Serve(0);
+  for (int requests = 0; requests < 3; ++requests) {
+    path_.Earn(10000);
+    const Link user = Dial(kClient, TestNetwork::kServerV6, Rig::kPort, service_);
+    Pass(user.client, user.server);
+    int held = 0;
+    for (int i = 0; i < 6; ++i) {
+      SleepFor(kRest + 2 * kHoldLimitUs);
+      held += MakeCalls(100);
+    }
+    EXPECT_EQ(held, 1);
+    if (requests != 1) Pass(user.server, user.client);  // or else its client gives up
+  }
+}
+
+TEST_F(HeldCalls, ACallThatServesABatchIsPaidForByAllOfIt) {
+  constexpr int kBatch = 4;
+  plan_.mutable_instances(0)->set_longest_request_ms(1);
+  SetKeen(*calls_.mutable_on_replies());
+  Load();
+  int delayed = Serve(0);
+  for (int requests = 1 + kBatch; requests < 700; requests += kBatch) {
+    std::vector<Link> users;
+    while (users.size() < kBatch) {
+      const Link& user = users.emplace_back(Dial(kClient, TestNetwork::kServerV6, Rig::kPort, service_));
+      Pass(user.client, user.server);
+    }
+    delayed += kBatch * MakeCalls(5);
+    for (const Link& user : users) Pass(user.server, user.client);
+    ASSERT_LE(50 * delayed, requests);
+  }
+  EXPECT_GT(delayed, 0);
+}
+
 TEST_F(HeldCalls, NothingIsHeldForAnExemptCallerOrServer) {
   SetKeen(*calls_.mutable_on_replies());
   const auto held_with = [&](const std::function<void()>& change) {

@@ -1,6 +1,6 @@
 // The part of Injectors in which callers hold the replies of hosts with no agent, as in
-// engine/budget/calls.h. Unlike the kernel, it doesn't spare a call while a request of the caller's that was
-// held is unanswered.
+// engine/budget/calls.h. Unlike the kernel, it doesn't follow which of the caller's requests are open, so each
+// hold costs the caller one request.
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -62,9 +62,9 @@ Injectors::Verdict Injectors::DecideAtCaller(Passage passage) {
   const bool answers = &caller != instances_.data() && caller.account.requests.tick != 0;
   if (!answers) return Decide(passage);
   const BudgetTime now = Advance(caller, passage.now, CostToCaller(&caller.account, 1, 1));
-  passage.eligible &= CallerCovers(&caller.account, now, gate.rule.budget_ppm);
+  passage.eligible &= CallerCovers(&caller.account, 1, now, gate.rule.budget_ppm);
   const Verdict verdict = Decide(passage);
-  if (verdict.coin.marked) CallerPays(&caller.account, now, caller.longest_request_us);
+  if (verdict.coin.marked) CallerPays(&caller.account, 1, now, caller.longest_request_us);
   return verdict;
 }
 

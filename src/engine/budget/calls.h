@@ -4,29 +4,108 @@
 // the instance, and runs TrialRun() on that as the instance's agent would. No call is counted by two holders,
 // and in each clock minute every holder keeps to its share of its own count. So their sum does too.
 //
-// The hold also delays a request that the calling process is serving. So the account of that process's own
-// instance pays for one request as well, and then rests, so that the same request meets no second such hold.
+// The hold also delays requests that the calling process is serving. Nothing shows which, and one call may
+// serve many, as where they are batched. So the account of that process's own instance pays for all of its
+// open requests. Those are then exposed: no call is held again until each has been answered.
 //
-//   if (CallerCovers(own, now, ppm)) result = TrialRun(&injector, &calls, &credit, now, &moment);
-//   if (result.outcome == kTrialMarked) CallerPays(own, now, longest_request_us);
+// Where requests overlap on a connection, or take several messages, packets don't show which are open. So a
+// hold costs at least one request, and the account rests for ten longest requests after it.
+//
+//   open = CountServing(&serving, now.steady);
+//   if (open.exposed == 0 && CallerCovers(own, open.open, now, ppm))
+//     result = TrialRun(&injector, &calls, &credit, now, &moment);
+//   if (result.outcome == kTrialMarked) CallerPays(own, open.open, now, longest_us), ExposeAll(&serving);
 #pragma once
 
 #include "engine/budget/trial.h"
 
-// Nothing shows which request a call serves. As a rule it is the latest.
+// A request that gets no answer is forgotten once the period after its own has ended.
+enum { kServingPeriodUs = 300000000, kServingPeriods = 2 };
+
+struct ServingCounts {
+  uint32_t period;
+  uint32_t open;
+  uint32_t exposed;  // those of them that a hold may have delayed
+};
+
+// An instance's requests that have had no answer yet. All-zero is a valid start. The caller locks it.
+struct Serving {
+  struct ServingCounts periods[kServingPeriods];
+  uint32_t round;  // how often all were exposed
+};
+
+// What a connection keeps while its request is open: the low bits of its period, and of the round in which it
+// came. It is exposed once that round is over.
+struct Ticket {
+  uint8_t period;
+  uint8_t round;
+};
+
+RIPPLE_INLINE struct ServingCounts* CountsOfTicket(struct Serving* serving, struct Ticket ticket) {
+  return &serving->periods[IndexBelow(ticket.period, kServingPeriods)];
+}
+
+// `now` is BudgetTime::steady, here and below. One that is slightly in the past is harmless.
+RIPPLE_INLINE struct Ticket OpenRequest(struct Serving* serving, uint64_t now) {
+  const uint32_t period = (uint32_t)(now / kServingPeriodUs);
+  const struct Ticket ticket = {(uint8_t)period, (uint8_t)serving->round};
+  struct ServingCounts* counts = CountsOfTicket(serving, ticket);
+  if (counts->period != period) counts->open = counts->exposed = 0;
+  counts->period = period;
+  ++counts->open;
+  return ticket;
+}
+
+RIPPLE_INLINE void CloseRequest(struct Serving* serving, struct Ticket ticket) {
+  struct ServingCounts* counts = CountsOfTicket(serving, ticket);
+  if ((uint8_t)counts->period != ticket.period || counts->open == 0) return;
+  --counts->open;
+  if (ticket.round != (uint8_t)serving->round && counts->exposed != 0) --counts->exposed;
+}
+
+// For a request that was held as it came.
+RIPPLE_INLINE void ExposeOne(struct Serving* serving, struct Ticket* ticket) {
+  struct ServingCounts* counts = CountsOfTicket(serving, *ticket);
+  if ((uint8_t)counts->period != ticket->period || ticket->round != (uint8_t)serving->round) return;
+  --ticket->round;
+  ++counts->exposed;
+}
+
+RIPPLE_INLINE void ExposeAll(struct Serving* serving) {
+  for (int i = 0; i < kServingPeriods; ++i) serving->periods[i].exposed = serving->periods[i].open;
+  ++serving->round;
+}
+
+// Sums the periods that are remembered.
+RIPPLE_INLINE struct ServingCounts CountServing(const struct Serving* serving, uint64_t now) {
+  struct ServingCounts sum = {(uint32_t)(now / kServingPeriodUs), 0, 0};
+  for (int i = 0; i < kServingPeriods; ++i) {
+    if (serving->periods[i].period + kServingPeriods <= sum.period) continue;
+    sum.open += serving->periods[i].open;
+    sum.exposed += serving->periods[i].exposed;
+  }
+  return sum;
+}
+
+// Nothing shows the sizes of those requests. As a rule they are like the latest.
 RIPPLE_INLINE struct Load CostToCaller(const struct Account* own, uint32_t requests, uint32_t messages) {
   const struct Load cost = {requests, messages, 0, (uint32_t)own->latest_class};
   return cost;
 }
 
-// The account must have been advanced for its `latest_class`.
-RIPPLE_INLINE bool CallerCovers(const struct Account* own, struct BudgetTime now, uint32_t ppm) {
-  return now.steady >= own->calls_rested_at && AccountCovers(own, now, ppm, CostToCaller(own, 1, 1));
+RIPPLE_INLINE struct Load CostOfHeldCall(const struct Account* own, uint32_t open) {
+  return CostToCaller(own, open + (open == 0), open + (open == 0));
 }
 
-RIPPLE_INLINE void CallerPays(struct Account* own, struct BudgetTime now, uint32_t longest_request_us) {
+// The account must have been advanced for its `latest_class`.
+RIPPLE_INLINE bool CallerCovers(const struct Account* own, uint32_t open, struct BudgetTime now, uint32_t ppm) {
+  return now.steady >= own->calls_rested_at && AccountCovers(own, now, ppm, CostOfHeldCall(own, open));
+}
+
+RIPPLE_INLINE void CallerPays(struct Account* own, uint32_t open, struct BudgetTime now,
+                              uint32_t longest_request_us) {
   int32_t no_client = 0;
-  AccountCharge(own, &no_client, CostToCaller(own, 1, 1));
+  AccountCharge(own, &no_client, CostOfHeldCall(own, open));
   own->calls_rested_at = now.steady + kHoldLimitUs + (uint64_t)kRestInRequests * longest_request_us;
 }
 

@@ -266,7 +266,8 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
   LoadDoubts(plan, programs);
   programs.listeners().Replace(listeners);
   programs.rules().Replace(rules);
-  programs.control().holds_calls = called.empty() ? 0 : 1;
+  // It stays set, so that the requests which come between two tests are counted as open too.
+  if (!called.empty()) programs.control().holds_calls = 1;
   programs.RefreshRules();
   accounts.CloseIdleOnes();
   return ids;

@@ -97,6 +97,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   FollowPlan(skb, visit, flow);
   if (visit->leaving && StartsMessage(visit)) NoteSender(visit, flow);
   if (!visit->from_client && flow->held_period != 0) NoteHeldAnswer(flow);
+  if (flow->serves && control.holds_calls) FollowOpenRequest(visit, flow);
   // A test finds a held message by its name, so nothing is held where messages are not recorded.
   if (record_messages && flow->instance != 0 &&
       !(flow->serves && (ServerIsNew(skb, visit, flow) || ClientIsNewCallee(visit, flow)))) {
@@ -113,6 +114,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
 RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {
   const struct tcphdr* tcp = &visit->packet.tcp;
   if (flow->instance != 0 && tcp->fin && !visit->from_client) NoteClosing(visit, flow);
+  if (flow->ticket_from != 0) FollowOpenRequest(visit, flow);
   flow->fins |= tcp->rst ? kClientFin | kServerFin : visit->from_client ? kClientFin : kServerFin;
   // A refused SYN may be sent again, and must then be known.
   if (flow->fins == (kClientFin | kServerFin) && flow->phase == kFlowEstablished &&

@@ -13,7 +13,8 @@ enum CallerQuestion {
   kPaysToWait,
 };
 
-__noinline int AskAdvancedCaller(const struct Visit* visit, const struct Flow* flow, uint32_t question) {
+__noinline int AskAdvancedCaller(const struct Visit* visit, const struct Flow* flow, uint32_t question,
+                                 uint32_t open) {
   if (!visit || !flow) return false;
   struct Instance* caller = bpf_map_lookup_elem(&instances, COPY(flow->caller));
   const struct Terms* its_terms = bpf_map_lookup_elem(&terms, COPY(flow->caller));
@@ -24,9 +25,9 @@ __noinline int AskAdvancedCaller(const struct Visit* visit, const struct Flow* f
   bpf_spin_lock(&caller->lock);
   const bool covered = question == kPaysToWait
                            ? CallerPaysToWait(own, now, visit->budget_ppm, visit->cost.messages)
-                           : CallerCovers(own, now, visit->budget_ppm);
+                           : CallerCovers(own, open, now, visit->budget_ppm);
   if (covered && question == kPaysTrial && visit->trial.outcome == kTrialMarked)
-    CallerPays(own, now, its_terms->longest_request_us);
+    CallerPays(own, open, now, its_terms->longest_request_us);
   bpf_spin_unlock(&caller->lock);
   return covered;
 }
@@ -39,5 +40,5 @@ __noinline int AskCaller(const struct Visit* visit, const struct Flow* flow, uin
   if (!caller || (question == kCouldPay && MayServeHeldRequest(visit, flow->caller))) return false;
   for (uint32_t step = 0; step < kBudgetsOfLoad; ++step)
     AdvanceBudget(visit, flow->caller, caller->state.account.latest_class, step);
-  return AskAdvancedCaller(visit, flow, question);
+  return AskAdvancedCaller(visit, flow, question, OpenRequestsOf(visit, flow->caller));
 }

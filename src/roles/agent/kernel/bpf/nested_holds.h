@@ -22,6 +22,7 @@ struct Nest {
   uint64_t new_callee_until_us;
   uint64_t suspect_held_us;
   struct OpenRequests open[kOpenPeriods];
+  struct Serving serving;  // counted only on a host that holds calls
 };
 
 // Instances that share an entry are only held less.
@@ -50,9 +51,16 @@ RIPPLE_INLINE bool HasOpenRequest(const struct Visit* visit, const struct Nest* 
 }
 
 // For a call by the instance's process.
-RIPPLE_INLINE bool MayServeHeldRequest(const struct Visit* visit, uint32_t instance) {
+__noinline int MayServeHeldRequest(const struct Visit* visit, uint32_t instance) {
+  if (!visit) return true;
   const struct Nest* nest = NestOf(instance);
-  return !nest || HasOpenRequest(visit, nest, visit->now_us);
+  return !nest || HasOpenRequest(visit, nest, visit->now_us) ||
+         CountServing(&nest->serving, visit->now_us).exposed != 0;
+}
+
+__noinline uint32_t OpenRequestsOf(const struct Visit* visit, uint32_t instance) {
+  const struct Nest* nest = NestOf(instance);
+  return visit && nest ? CountServing(&nest->serving, visit->now_us).open : 0;
 }
 
 // Whether the visit's exchange may lie within one that was held, or around one.
@@ -66,6 +74,25 @@ __noinline int MayShareHold(const struct Visit* visit, const struct Flow* flow) 
   return IsSuspect(visit, flow, nest) && HasOpenRequest(visit, nest, asked_us);
 }
 
+// Keeps the count of open requests that engine/budget/calls.h needs. This is for each new payload, FIN and
+// reset on a flow that is served here. Any reply ends a request, so none is counted where they overlap.
+__noinline int FollowOpenRequest(const struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  const bool asks =
+      visit->from_client && !visit->in_stream && !visit->packet.tcp.fin && !visit->packet.tcp.rst;
+  if (asks == (flow->ticket_from != 0)) return 0;
+  if (asks && (!StartsMessage(visit) || visit->udp || flow->instance == 0 || flow->overlap || flow->http2))
+    return 0;
+  struct Nest* nest = NestOf(asks ? flow->instance : flow->ticket_from - 1U);
+  if (!nest) return 0;
+  bpf_spin_lock(&nest->lock);
+  if (asks) flow->ticket = OpenRequest(&nest->serving, visit->now_us);
+  if (!asks && flow->ticket_from != 0) CloseRequest(&nest->serving, flow->ticket);
+  flow->ticket_from = asks ? flow->instance % kMaxInstances + 1 : 0;
+  bpf_spin_unlock(&nest->lock);
+  return 0;
+}
+
 // For each hold.
 __noinline int NoteNestedHold(const struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
@@ -73,6 +100,9 @@ __noinline int NoteNestedHold(const struct Visit* visit, struct Flow* flow) {
   if (!nest) return 0;
   if (!flow->serves) {
     nest->suspect_held_us = visit->now_us + (visit->swap ? kLongestOwedUs : 0);
+    bpf_spin_lock(&nest->lock);
+    ExposeAll(&nest->serving);
+    bpf_spin_unlock(&nest->lock);
     return 0;
   }
   if (IsSuspect(visit, flow, nest)) nest->suspect_held_us = visit->now_us;
@@ -85,6 +115,7 @@ __noinline int NoteNestedHold(const struct Visit* visit, struct Flow* flow) {
   if (open->count == 0 || released_us < open->released_us) open->released_us = released_us;
   open->period = period;
   ++open->count;
+  if (flow->ticket_from != 0) ExposeOne(&nest->serving, &flow->ticket);
   bpf_spin_unlock(&nest->lock);
   return 0;
 }

@@ -3,7 +3,7 @@
 
 #include <stdint.h>
 
-#include "engine/budget/trial.h"
+#include "engine/budget/calls.h"
 
 enum {
   // Raise when `instances`, `credits` or `line_state` change: a new agent takes them over from the
@@ -138,7 +138,7 @@ struct Control {
   uint64_t vouched_hash;  // of the list in `vouched_clients`, which is long and seldom changes
   uint32_t has_exempt_hosts;
   uint32_t is_exempt;
-  uint32_t holds_calls;      // some of the plan's listeners are other hosts'
+  uint32_t holds_calls;      // some plan has had listeners that are other hosts'
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;
   uint32_t trial_share;  // as in HoldGovernor::Verdict, like the next, in 1/65536
@@ -267,6 +267,8 @@ struct Flow {
   struct Connection connection;
   uint32_t held_period;  // see nested_holds.h; 0 unless a held request is unanswered
   struct Round round;
+  struct Ticket ticket;  // of its open request, as in calls.h
+  uint16_t ticket_from;  // one more than the number of the Nest that gave that, or 0 if it has none
   uint16_t owed_us;  // the hold that a swap has put off until the answer
   uint8_t lane;      // of its latest hold
   uint8_t spared;
