@@ -76,7 +76,7 @@ FLAWS = {
     "no-budget": flaw(
         "budget",
         r"[1-9]\d* holds over 2%",
-        (TRIAL, "!AccountCovers(account, now, moment->rule.budget_ppm, needed)", "0"),
+        (TRIAL, "!AccountCovers(account, now, moment->rule.budget_ppm, moment->cost)", "0"),
         (TRIAL, "!CreditCovers(*credit, moment->cost.requests)", "0"),
         NO_CAP_ON_CHANCE,
     ),
@@ -115,6 +115,19 @@ FLAWS = {
         "after it forgot its budgets",
         ("src/roles/agent/kernel/datapath.cc", "MonotonicNow() + kBudgetMemoryUs;", "MonotonicNow();"),
         drill="forgotten-budgets",
+    ),
+    "two-holders": flaw(
+        "budget",
+        r"held a call to \S+ (again|only \d+ ms after the last holder)",
+        (LIMITS, "allowed == 0 || !is_holder)", "allowed == 0 || (false && !is_holder))"),
+        ("src/engine/mapper/plans/planner.cc", ".agentless()", ".agentless() && false"),
+        option="--no-agent=app-north",
+    ),
+    "hasty-holder": flaw(
+        "budget",
+        r"only \d+ ms after the last holder",
+        ("src/roles/controller/leader/holder_changes.h", "plan_life + kBudgetMemoryUs + kSecond", "plan_life"),
+        option="--no-agent=app-north",
     ),
     "no-limits": flaw("budget", "after its budget became", (LIMITS, "BudgetOf(policy, ", "BudgetOf({}, ")),
     "long-lease": flaw(
@@ -209,7 +222,7 @@ FLAWS = {
     "no-threshold": flaw(
         "evidence",
         "it is below the threshold",
-        (LEDGER, "question.statistic >= lowest_threshold", "question.statistic >= -lowest_threshold"),
+        (LEDGER, "statistic >= lowest_threshold", "statistic >= -lowest_threshold"),
         (LEDGER, "if (statistic < Threshold(KindOf(key), claims)) continue;", ""),
     ),
     "false-claims": flaw(
