@@ -45,6 +45,12 @@ void AddGenerateCommand(CLI::App& app) {
   command->add_option("--rate", options->rate, "Requests a second, in all")->check(NumberRange(1.0, 1e9));
   command->add_option("--pooling", options->pooling, "Share of links that keep their connections open")
       ->check(NumberRange(0.0, 1.0));
+  command
+      ->add_option("--inject-only", options->inject_only,
+                   "Share of hosts with a flow exporter, and an agent that only injects")
+      ->check(NumberRange(0.0, 1.0));
+  command->add_option("--agentless", options->agentless, "Share of hosts with a flow exporter, and no agent")
+      ->check(NumberRange(0.0, 1.0));
   command->add_option("--seed", options->seed, "The same seed gives the same mesh");
   AddClockOptions(*command, options->clocks);
   command
@@ -60,6 +66,8 @@ void AddGenerateCommand(CLI::App& app) {
                    "Time by which all those changes have happened")
       ->check(NumberRange(1.0, 1e9));
   command->callback([options] {
+    if (options->inject_only + options->agentless > 1)
+      throw ripplemap::Error("--inject-only and --agentless add up to more than 1");
     const Mesh mesh = GenerateMesh(*options);
     if (!(std::cout << FormatMesh(mesh) << std::flush)) throw ripplemap::Error("cannot write to stdout");
     fmt::print(stderr, "{}", FormatShape(MeasureShape(mesh)));

@@ -6,7 +6,6 @@
 #include "mesh/cli/sensor_option.h"
 #include "mesh/deploy/map_watcher.h"
 #include "mesh/lab/sandbox.h"
-#include "mesh/run/flow_exporters.h"
 #include "mesh/run/live_mesh.h"
 #include "mesh/run/progress.h"
 #include "mesh/run/rolling_upgrade.h"
@@ -44,8 +43,6 @@ void Run(const RunOptions& options) {
                            mesh.services.size(), mesh.hosts.size(), (out / "logs").string())
             << std::flush;
   LiveMesh live(mesh, options.seed, out, {}, options.lab);
-  std::vector<ripplemap::Process> exporters;
-  if (std::ranges::any_of(mesh.hosts, &Host::exported)) exporters = RecordWithSoftflowd(live, out);
   if (options.placebo) live.NeutralizeInjectors();
   MapWatcher watcher(live.control(), mesh, out, options.snapshots);
   const Micros start = live.StartTraffic(options.seconds);

@@ -1,5 +1,6 @@
 #include "mesh/deploy/crew.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -50,10 +51,27 @@ void Crew::StartSystem() {
   for (size_t i = 0; i < deployment_.mesh.hosts.size(); ++i) {
     if (!options_.is_here(deployment_.host_addresses[i])) continue;
     const Host& host = deployment_.mesh.hosts[i];
+    if (host.exported) StartExporter(i);
     if (!host.agent) continue;
     const fs::path folder = ripplemap::AgentConfigFile(options_.cluster, host.name).parent_path();
-    serve("agent", host.name, folder, WithRecordClock(host, Serve(deployment_, folder)));
+    const Command agent = Serve(deployment_, folder);
+    serve("agent", host.name, folder, host.exported ? agent : WithRecordClock(host, agent));
   }
+}
+
+// Its stamps have steps of 1 ms.
+void Crew::StartExporter(size_t host) {
+  const Host& recorded = deployment_.mesh.hosts[host];
+  const std::string name = "softflowd-" + recorded.name;
+  Command command = absl::StrSplit(
+      fmt::format("softflowd -d -N -i any -n {}:{} -v 10 -A milli -m 200000 -t tcp.fin=1 -t tcp.rst=1 "
+                  "-t maxlife=5 -t expint=1 -c",
+                  deployment_.CollectorOf(host).address, kExportPort),
+      ' ');
+  command.push_back(options_.scratch / fmt::format("{}.control", host));
+  Program program({.arguments = options_.on_machine(recorded.name, WithRecordClock(recorded, command)),
+                   .log = options_.logs / (name + ".log")});
+  Launch({"exporter", name, recorded.name, {}, std::move(program)});
 }
 
 void Crew::PrepareTraffic(double seconds, const std::function<bool()>& give_up) {
@@ -97,7 +115,7 @@ void Crew::StopTraffic() {
 
 void Crew::Stop() {
   StopTraffic();
-  StopRoles({"agent", "detector", "controller"});
+  StopRoles({"agent", "exporter", "detector", "controller"});
   StopRoles({"collector", "etcd"});
 }
 

@@ -34,10 +34,10 @@ class Crew {
         on_host;
   };
   struct Member {
-    std::string role;     // a ClusterNode's, or agent, service, or client for a process with no service
+    std::string role;     // a ClusterNode's, or agent, exporter, service, or client for one with no service
     std::string name;     // an agent has its host's, and a service or client its process's
     std::string machine;  // the host, or the node itself
-    // Its config.yaml and data/ are here. Empty for services and clients.
+    // Its config.yaml and data/ are here. Empty for exporters, services and clients.
     std::filesystem::path folder;
     Program program;
     std::vector<int> restarts;  // the exit code before each one by RestartEnded
@@ -47,7 +47,8 @@ class Crew {
   Crew(const Deployment& deployment, Options options);
   ~Crew() { Stop(); }
 
-  // The cluster's nodes, and the agents with the record clocks that the mesh gives their hosts.
+  // The cluster's nodes, the agents, and softflowd on each host that is `exported`. Whichever of those two
+  // records a host has the clock that the mesh gives it.
   void StartSystem();
   // The services, and clients that will run for `seconds`. Returns once all are ready, or if `give_up` says
   // so.
@@ -71,6 +72,7 @@ class Crew {
 
  private:
   void Launch(Member member);
+  void StartExporter(size_t host);
   Command WithRecordClock(const Host& host, Command command) const;
   void SetStart(ripplemap::Micros start) const;
   void StopRoles(const std::vector<std::string>& roles);

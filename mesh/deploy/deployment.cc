@@ -1,5 +1,6 @@
 #include "mesh/deploy/deployment.h"
 
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -18,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kEtcdMembers = 3;
+constexpr uint32_t kExportDelaySeconds = 10;
 
 std::string DescribeCluster(const Deployment& deployment) {
   nlohmann::json nodes;
@@ -32,13 +34,28 @@ std::string DescribeCluster(const Deployment& deployment) {
       .dump();
 }
 
-void SetSensor(const Host& host, const fs::path& cluster) {
-  const fs::path file = ripplemap::AgentConfigFile(cluster, host.name);
+void ChangeConfig(const fs::path& file, const std::function<void(ripplemap::pb::Config&)>& change) {
   ripplemap::pb::Config config;
   ripplemap::ParseYaml(ripplemap::ReadFile(file), file, config);
-  config.mutable_agent()->set_sensor(std::string(SensorName(host.sensor)));
-  config.mutable_agent()->set_inject_only(host.exported);
+  change(config);
   ripplemap::WriteFile(file, ripplemap::ToYaml(config));
+}
+
+void SetSensor(const Host& host, const fs::path& cluster) {
+  ChangeConfig(ripplemap::AgentConfigFile(cluster, host.name), [&](ripplemap::pb::Config& config) {
+    config.mutable_agent()->set_sensor(std::string(SensorName(host.sensor)));
+    config.mutable_agent()->set_inject_only(host.exported);
+  });
+}
+
+void AddExporter(const std::string& address, const ClusterNode& collector, const fs::path& cluster) {
+  ChangeConfig(ripplemap::NodeConfigFile(cluster, collector.name), [&](ripplemap::pb::Config& config) {
+    ripplemap::pb::FlowExports& exports = *config.mutable_collector()->mutable_flow_exports();
+    exports.set_listen(fmt::format("{}:{}", collector.address, kExportPort));
+    ripplemap::pb::FlowExports::Exporter& exporter = *exports.add_exporters();
+    exporter.set_address(address);
+    exporter.set_delay_seconds(kExportDelaySeconds);
+  });
 }
 
 }  // namespace
@@ -67,6 +84,14 @@ fs::path Deployment::FirstProgram() const {
   return older_program.empty() ? SiblingFile("ripplemap") : older_program;
 }
 
+const ClusterNode& Deployment::CollectorOf(size_t host) const {
+  std::vector<const ClusterNode*> collectors;
+  for (const ClusterNode& node : nodes) {
+    if (node.role == "collector" && node.site == mesh.hosts[host].site) collectors.push_back(&node);
+  }
+  return *collectors.at(host % collectors.size());
+}
+
 void InitCluster(const Deployment& deployment, const fs::path& folder) {
   const auto address_of = [&](uint32_t host) { return std::vector{deployment.host_addresses[host]}; };
   const ripplemap::TemporaryFolder inputs;
@@ -80,8 +105,10 @@ void InitCluster(const Deployment& deployment, const fs::path& folder) {
   ripplemap::WriteFile(cluster, DescribeCluster(deployment));
   ripplemap::RunProgram(
       {deployment.FirstProgram(), "init", "--cluster", cluster, "--catalog", catalog, "--out", folder});
-  for (const Host& host : deployment.mesh.hosts) {
-    if (host.sensor != Host().sensor) SetSensor(host, folder);
+  for (size_t i = 0; i < deployment.mesh.hosts.size(); ++i) {
+    const Host& host = deployment.mesh.hosts[i];
+    if (host.agent && host.sensor != Host().sensor) SetSensor(host, folder);
+    if (host.exported) AddExporter(deployment.host_addresses[i], deployment.CollectorOf(i), folder);
   }
 }
 

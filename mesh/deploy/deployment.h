@@ -18,6 +18,8 @@ struct ClusterNode {
   std::string address;
 };
 
+inline constexpr uint16_t kExportPort = 7999;  // of collectors
+
 struct ClusterShape {
   int collectors = 3;  // in each site that has hosts
   int detectors = 2;   // likewise
@@ -46,6 +48,8 @@ struct Deployment {
   std::string disowned_agent;          // a host whose agent runs, though the catalog says that it has none
 
   std::filesystem::path FirstProgram() const;
+  // The collector that takes the exports of an `exported` host. Those of a site share its hosts.
+  const ClusterNode& CollectorOf(size_t host) const;
   // They are evenly spread over the mesh's list.
   bool IsAudited(size_t host) const { return host * audited_hosts % mesh.hosts.size() < audited_hosts; }
 };

@@ -75,6 +75,7 @@ void AuditRecords(const Deployment& deployment, const std::filesystem::path& cli
   for (Json& entry : survey) {
     if (entry["role"] != "agent") continue;
     const auto host = std::ranges::find(mesh.hosts, entry["name"].get<std::string>(), &Host::name);
+    if (host->exported) continue;  // whose last records come long after the traffic
     SiteClient site(collectors.at(mesh.sites[host->site]));
     // Records may still be on their way, and a collector may be slow to answer.
     for (bool patient = true; patient; ripplemap::SleepFor(kPollPeriod)) {

@@ -1,5 +1,6 @@
 #include "mesh/deploy/report.h"
 
+#include <algorithm>
 #include <fstream>
 #include <map>
 
@@ -25,6 +26,10 @@ void AddProcessCounts(const Crew::Member& member, const Mesh& mesh, Json& entry)
                               {"answered", counts.answered},
                               {"failed", counts.failed},
                               {"waited_s", counts.waited_s}});
+    // A process that serves nothing pays for holds from its calls alone.
+    const auto has_agent = [&](uint32_t host) { return mesh.hosts[host].agent; };
+    if (member.role == "client" && !std::ranges::all_of(mesh.services[service].hosts, has_agent))
+      AddTo(entry["calls_to_hold"], static_cast<double>(counts.answered));
   }
 }
 
@@ -54,7 +59,7 @@ void AddHosts(const Json& survey, Json& summary) {
   std::map<std::string, Counted> hosts;
   for (const Json& program : survey) {
     Counted& host = hosts[program["machine"]];
-    host.requests += program.value("requests", 0.0);
+    host.requests += program.value("requests", 0.0) + program.value("calls_to_hold", 0.0);
     for (const Json& call : program.value("calls", Json::array())) {
       host.calls += call["answered"].get<double>();
       host.connections += call["connections"].get<double>();
@@ -97,10 +102,10 @@ Json SurveyAndStopTraffic(Crew& crew, const Mesh& mesh, const Visit& visit) {
                   {"peak_mib", usage.peak_mib}};
     if (const std::optional<int> code = member.program.Crashed()) entry["exit_code"] = *code;
     if (!member.restarts.empty()) entry["restarts"] = member.restarts;
-    if (member.folder.empty()) {
-      AddProcessCounts(member, mesh, entry);
-    } else {
+    if (!member.folder.empty()) {
       visit(member.machine, [&] { entry["metrics"] = ReadMetrics(member); });
+    } else if (member.role != "exporter") {
+      AddProcessCounts(member, mesh, entry);
     }
     survey.push_back(std::move(entry));
   }

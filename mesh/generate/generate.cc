@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "mesh/generate/draft.h"
+#include "mesh/model/semantics.h"
 #include "mesh/truth/snapshot.h"
 #include "mesh/truth/traffic.h"
 
@@ -41,6 +42,30 @@ void ChooseRuntimes(Mesh& mesh, Dice& dice) {
   }
 }
 
+// A host with one service and no client is declared to be dedicated.
+void ExportSomeHosts(const GenerateOptions& options, Mesh& mesh, Dice& dice) {
+  std::vector<int> services(mesh.hosts.size());
+  std::vector<int> clients(mesh.hosts.size());
+  for (const Service& service : mesh.services) {
+    for (const Stay& stay : StaysOf(service)) ++services[stay.host];
+  }
+  for (const Client& client : mesh.clients) {
+    for (const uint32_t host : client.hosts) ++clients[host];
+  }
+  std::vector<uint32_t> order;
+  for (uint32_t host = 0; host < mesh.hosts.size(); ++host) {
+    if (services[host] > 0) order.push_back(host);
+  }
+  dice.Shuffle(order);
+  const auto count = [&](double share) { return std::lround(share * std::ssize(mesh.hosts)); };
+  for (int i = 0; i < std::min(count(options.agentless + options.inject_only), std::ssize(order)); ++i) {
+    Host& host = mesh.hosts[order[i]];
+    Export(host);
+    host.agent = i >= count(options.agentless);
+    host.dedicated = services[order[i]] == 1 && clients[order[i]] == 0;
+  }
+}
+
 }  // namespace
 
 Mesh GenerateMesh(const GenerateOptions& options) {
@@ -61,6 +86,7 @@ Mesh GenerateMesh(const GenerateOptions& options) {
   LimitWorkers(mesh, dice);
   AddReplacements(options.churn, mesh, dice);
   ChooseRuntimes(mesh, dice);
+  ExportSomeHosts(options, mesh, dice);
   return std::move(mesh);
 }
 

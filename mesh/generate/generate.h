@@ -25,6 +25,10 @@ struct GenerateOptions {
   uint32_t hosts = 1500;
   double rate = 1e7;      // requests a second, in all
   double pooling = 0.85;  // the share of links that keep their connections open
+  // Flow exporters record these two shares of the hosts. The first have agents that only inject, and the
+  // second have none.
+  double inject_only = 0;
+  double agentless = 0;
   uint64_t seed = 1;
   ClockOptions clocks;
   ChurnOptions churn;
@@ -34,7 +38,7 @@ inline constexpr uint32_t kFewestServices = 10;
 inline constexpr uint32_t kMostServices = 50000;
 
 // A Kestrel-shaped mesh, as docs/internals/generator.md describes. The same options give the same mesh, and
-// `clocks` changes nothing but the hosts' clocks.
+// `clocks`, `inject_only` and `agentless` change nothing but the hosts.
 Mesh GenerateMesh(const GenerateOptions& options);
 
 }  // namespace ripplemesh

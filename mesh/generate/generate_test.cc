@@ -74,6 +74,17 @@ TEST(Generate, ClockOptionsChangeOnlyClocks) {
   EXPECT_EQ(FormatMesh(mesh), FormatMesh(GenerateMesh(options)));
 }
 
+TEST(Generate, ExportersTakeTheirSharesOfTheHostsAndChangeNothingElse) {
+  GenerateOptions options = kSmall;
+  options.inject_only = 0.15;
+  options.agentless = 0.05;
+  Mesh mesh = ParseMesh(FormatMesh(GenerateMesh(options)));
+  EXPECT_EQ(std::ranges::count(mesh.hosts, true, &Host::exported), 8);
+  EXPECT_EQ(std::ranges::count_if(mesh.hosts, [](const Host& one) { return one.exported && !one.agent; }), 2);
+  for (Host& host : mesh.hosts) host = {.name = host.name, .site = host.site, .clock = host.clock};
+  EXPECT_EQ(FormatMesh(mesh), FormatMesh(GenerateMesh(kSmall)));
+}
+
 TEST(Generate, ChurnHandsSomeChannelsToANeighbour) {
   GenerateOptions options = kSmall;
   options.churn.share = 0.3;

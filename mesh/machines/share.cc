@@ -46,7 +46,7 @@ void CopyConfigs(const Deployment& deployment, const ShareOptions& options) {
     if (node.address == options.address) configs.push_back(ripplemap::NodeConfigFile(cluster, node.name));
   }
   for (size_t host = 0; host < deployment.host_addresses.size(); ++host) {
-    if (deployment.host_addresses[host] != options.address) continue;
+    if (deployment.host_addresses[host] != options.address || !deployment.mesh.hosts[host].agent) continue;
     configs.push_back(ripplemap::AgentConfigFile(cluster, deployment.mesh.hosts[host].name));
   }
   for (const fs::path& config : configs) {

@@ -51,13 +51,13 @@ std::vector<uint32_t> EligibleHosts(const Mesh& mesh, const Service& callee, uin
   return local.empty() ? callee.hosts : local;
 }
 
-void ExportAll(Mesh& mesh) {
-  for (Host& host : mesh.hosts) {
-    host.exported = true;
-    host.sensor = ripplemap::Sensor::kConnections;
-    host.timestamp_resolution_us = std::max<uint32_t>(host.timestamp_resolution_us, ripplemap::kMillisecond);
-  }
+void Export(Host& host) {
+  host.exported = true;
+  host.sensor = ripplemap::Sensor::kConnections;
+  host.timestamp_resolution_us = std::max<uint32_t>(host.timestamp_resolution_us, ripplemap::kMillisecond);
 }
+
+void ExportAll(Mesh& mesh) { std::ranges::for_each(mesh.hosts, Export); }
 
 std::optional<ripplemap::Sensor> ParseSensor(std::string_view name) {
   const auto* found = std::ranges::find(kSensorNames, name);

@@ -51,7 +51,8 @@ inline std::string_view SensorName(ripplemap::Sensor sensor) {
 }
 std::optional<ripplemap::Sensor> ParseSensor(std::string_view name);
 
-// Has a flow exporter record every host, with stamps of a millisecond unless the host's are coarser.
+// Has a flow exporter record the host, with stamps of a millisecond unless the host's are coarser.
+void Export(Host& host);
 void ExportAll(Mesh& mesh);
 
 inline bool ExistsAt(const Call& call, double elapsed_s) {

@@ -1,8 +1,10 @@
 // Gives a program a wrong CLOCK_REALTIME. Only calls from the program's own code are answered wrongly: its
-// libraries hand real-time deadlines to the kernel, whose clock is still right.
+// libraries hand real-time deadlines to the kernel, whose clock is still right. A flow exporter takes its
+// times from libpcap, so the stamps of captured packets are made wrong in the same way.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
+#include <pcap/pcap.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -65,6 +67,20 @@ bool IsInProgram(void* code) {
 
 timespec FromNanos(int64_t nanos) { return {nanos / kNanosPerSecond, nanos % kNanosPerSecond}; }
 
+struct PacketReader {
+  pcap_handler read = nullptr;
+  u_char* context = nullptr;
+};
+
+void ReadWithWrongStamp(u_char* context, const pcap_pkthdr* header, const u_char* bytes) {
+  const auto* reader = reinterpret_cast<PacketReader*>(context);
+  const Micros right = header->ts.tv_sec * kSecond + header->ts.tv_usec;
+  const Micros wrong = right + TheClock().ErrorAt(right);
+  pcap_pkthdr changed = *header;
+  changed.ts = {wrong / kSecond, wrong % kSecond};
+  reader->read(reader->context, &changed, bytes);
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
@@ -85,6 +101,13 @@ extern "C" [[gnu::visibility("default")]] int clock_getres(clockid_t id, timespe
   }
   *resolution = FromNanos(TheClock().resolution * kNanosPerMicro);
   return 0;
+}
+
+extern "C" [[gnu::visibility("default")]] int pcap_dispatch(pcap_t* capture, int count, pcap_handler read,
+                                                            u_char* context) {
+  static const auto real = reinterpret_cast<decltype(&pcap_dispatch)>(dlsym(RTLD_NEXT, "pcap_dispatch"));
+  PacketReader reader{read, context};
+  return real(capture, count, ReadWithWrongStamp, reinterpret_cast<u_char*>(&reader));
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
 

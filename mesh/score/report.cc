@@ -140,6 +140,8 @@ std::string FormatScore(const MapScore& score) {
   text += fmt::format("decoys published:        {} of {}\n", score.decoys.part, score.decoys.whole);
   if (const size_t drives = score.kinds[kDrives].recall.part + score.drives_by_workers; drives > 0) {
     text += fmt::format("due, as calls or drives: {}\n", Text(score.due_driven));
+    if (const Share& exported = score.exported_due_driven; exported.whole < score.due_driven.whole)
+      text += fmt::format("  by flow records alone: {}\n", Text(exported));
     text += fmt::format(
         "sound drives:            {}, of which {} are calls, and {} come only by shared workers\n", drives,
         score.drives_of_calls, score.drives_by_workers);

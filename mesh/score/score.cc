@@ -166,6 +166,7 @@ void Scorer::ListMisses(const pb::Map& map, MapScore& score) const {
     if (edge.due && edge.own_owner) score.own_due_recall += {found, 1};
     const bool linked = found == 1 || driven.contains(pair);
     if (edge.due) score.due_driven += {linked ? 1U : 0U, 1};
+    if (edge.due && edge.exported) score.exported_due_driven += {linked ? 1U : 0U, 1};
     if (linked) continue;
     Miss& miss = score.misses.emplace_back(Miss{.edge = edge});
     if (const auto ripple = unresolved.find(pair); ripple != unresolved.end()) {

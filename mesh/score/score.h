@@ -41,7 +41,8 @@ struct MapScore {
   std::array<OfKind, kKinds.size()> kinds;  // by Kind
   Share due_recall;
   Share own_due_recall;
-  Share due_driven;  // the due calls that are in the map as `calls` or as `drives`
+  Share due_driven;           // the due calls that are in the map as `calls` or as `drives`
+  Share exported_due_driven;  // the same where only flow exporters record the caller
   // Of the `drives` that are not false: those that are true calls, and those that only shared workers allow.
   size_t drives_of_calls = 0;
   size_t drives_by_workers = 0;

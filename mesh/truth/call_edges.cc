@@ -93,6 +93,8 @@ std::vector<CallEdge> CallEdges(const Mesh& snapshot, const Traffic& traffic, co
   const Processes processes(snapshot);
   for (CallEdge& edge : edges) {
     edge.own_owner = processes.HasOwnOwner(snapshot.services[edge.from]);
+    edge.exported = std::ranges::all_of(snapshot.services[edge.from].hosts,
+                                        [&](uint32_t host) { return snapshot.hosts[host].exported; });
     edge.caller_multiplexed = snapshot.services[edge.from].multiplex;
     edge.callee_multiplexed = snapshot.services[edge.to].multiplex;
   }

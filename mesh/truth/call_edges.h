@@ -24,6 +24,7 @@ struct CallEdge {
   bool markable = false;  // the caller is
   bool due = false;
   bool own_owner = false;  // the caller shares its process with no other service
+  bool exported = false;   // only flow exporters record the caller's hosts
   bool caller_multiplexed = false;
   bool callee_multiplexed = false;
   double caller_instance_requests = 0;  // at its busiest instance

@@ -7,7 +7,7 @@
 #include "mesh/lab/sandbox.h"
 #include "mesh/model/mesh_file.h"
 #include "mesh/model/semantics.h"
-#include "mesh/run/flow_exporters.h"
+#include "mesh/run/live_mesh.h"
 #include "tests/main/run_folder.h"
 
 namespace ripplemesh {
@@ -40,7 +40,6 @@ pb::Map MapOf(const Mesh& mesh, const std::function<bool(const pb::Map&)>& done)
   const fs::path& out = folder.path();
   EnterLab(out);
   LiveMesh live(mesh, 1, out);
-  const std::vector<ripplemap::Process> exporters = RecordWithSoftflowd(live, out);
   MapWatcher watcher(live.control(), mesh, out, {});
   watcher.Follow(live.StartTraffic(kPatienceSeconds), kPatienceSeconds,
                  [&](double, const auto&) { return !done(watcher.map()) && !Interrupted(); });
@@ -66,8 +65,8 @@ TEST(Softflowd, ItsRecordsListEveryCallAndProveDrivesButNameNoCaller) {
 TEST(Softflowd, CallersHoldForAHostWithNoAgentAndItsDedicationMakesACall) {
   Mesh mesh = LoadMesh(SOURCE_DIR "/tests/exports/mesh.json");
   Host& edge = mesh.hosts.at(0);
-  edge.sensor = ripplemap::Sensor::kConnections;
-  edge.exported = edge.dedicated = true;
+  Export(edge);
+  edge.dedicated = true;
   edge.agent = false;
   const pb::Map map =
       MapOf(mesh, [](const pb::Map& now) { return Edges(now, "calls").contains("front orders"); });

@@ -1,4 +1,5 @@
 // The three steps of a run on real machines, with a network namespace for each machine.
+#include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
@@ -8,6 +9,8 @@
 #include "mesh/deploy/report.h"
 #include "mesh/lab/network.h"
 #include "mesh/lab/sandbox.h"
+#include "mesh/model/mesh_file.h"
+#include "mesh/model/semantics.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/process.h"
@@ -44,12 +47,17 @@ TEST(Machines, RunUnattendedWithTheCheckerAndRestartANodeThatDies) {
   const fs::path plan = scratch.path() / "plan";
   const fs::path shares = scratch.path() / "shares";
   const fs::path out = scratch.path() / "out";
-  const std::vector<Network::Node> machines = {{"edge"}, {"app"}, {"db"}, {"watcher"}};
+  const std::vector<Network::Node> machines = {{"edge"}, {"app"}, {"db"}, {"appliance"}, {"watcher"}};
   const Network network(machines, {});
-  RunProgram(
-      {kProgram, "machines", "prepare", kMesh, "--out", plan, "--hosts",
-       fmt::format("{},{},{}", network.AddressOf("edge"), network.AddressOf("app"), network.AddressOf("db")),
-       "--watcher", network.AddressOf("watcher"), "--interface", "eth0"});
+  // The appliance has no agent, and softflowd records it.
+  Mesh mesh = LoadMesh(kMesh);
+  Export(mesh.hosts.emplace_back(Host{.name = "appliance", .agent = false}));
+  mesh.services.at(1).hosts = {3};
+  ripplemap::WriteFile(scratch.path() / "mesh.json", FormatMesh(mesh));
+  std::vector<std::string> hosts;
+  for (const Host& host : mesh.hosts) hosts.push_back(network.AddressOf(host.name));
+  RunProgram({kProgram, "machines", "prepare", scratch.path() / "mesh.json", "--out", plan, "--hosts",
+              absl::StrJoin(hosts, ","), "--watcher", network.AddressOf("watcher"), "--interface", "eth0"});
 
   const int64_t start = SystemClock().Now() / kSecond + kLeadSeconds;
   std::list<ripplemap::Process> running;
@@ -79,6 +87,9 @@ TEST(Machines, RunUnattendedWithTheCheckerAndRestartANodeThatDies) {
   EXPECT_THAT(printed, ContainsRegex("connections matched to the wire: [1-9]"));
   const Json report = Json::parse(ReadFile(out / "report.json"));
   EXPECT_EQ(report["silent_machines"].size(), 0);
+  EXPECT_EQ(report["crashed"].size(), 0);
+  EXPECT_EQ(report["roles"]["exporter"]["processes"], 1);
+  EXPECT_GT(report["roles"]["collector"]["counters"]["ripplemap_export_flows_total"], 0);
   EXPECT_EQ(report["restarted"].dump(), R"({"rm-collector-1":[137]})");
   EXPECT_GT(report["traffic"]["connections"], 0);
   EXPECT_EQ(report["records"]["stored_connections"], report["traffic"]["connections"]);

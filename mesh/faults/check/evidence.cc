@@ -34,13 +34,31 @@ Tests CollectTests(const History& events, Finding& finding) {
   return tests;
 }
 
+// Whether the claim says that it follows from a `drives`, and the hosts of that test are declared to be its
+// caller's alone.
+template <typename Claim>
+bool RestsOnDedication(const Claim& claim, const pb::TestRecord& test, const Mesh& mesh) {
+  const auto is_dedicated = [&](const std::string& name) {
+    const auto host = std::ranges::find(mesh.hosts, name, &Host::name);
+    return host != mesh.hosts.end() && host->dedicated &&
+           std::ranges::all_of(mesh.services, [&](const Service& service) {
+             const bool runs_there = std::ranges::count(service.hosts, host - mesh.hosts.begin()) > 0;
+             return runs_there == (service.name == claim.from());
+           });
+  };
+  return claim.grounds() == "dedicated" && test.kind() == "drives" && !test.hosts().empty() &&
+         std::ranges::all_of(test.hosts(), is_dedicated);
+}
+
 // Why the test doesn't bear out an Edge or a Removal. Empty if it does.
 template <typename Claim>
-std::string Objection(const Claim& claim, const std::string& outcome, const Tests& tests, double false_rate) {
+std::string Objection(const Claim& claim, const std::string& outcome, const Tests& tests, double false_rate,
+                      const Mesh& mesh) {
   const auto found = tests.find(claim.experiment());
   if (found == tests.end() || found->second.parts().empty()) return "its evidence can't be read";
   const pb::TestRecord& test = found->second;
-  const bool same_kind = test.kind() == claim.kind() || (test.kind() == "calls" && claim.kind() == "reaches");
+  const std::string proved = RestsOnDedication(claim, test, mesh) ? "calls" : test.kind();
+  const bool same_kind = proved == claim.kind() || (proved == "calls" && claim.kind() == "reaches");
   if (test.from() != claim.from() || test.to() != claim.to() || test.outcome() != outcome || !same_kind) {
     return "its test is of something else";
   }
@@ -111,12 +129,12 @@ void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
     };
     const auto check = [&](const auto& claim, const std::string& outcome) {
       // Most claims are the same in every version.
-      const std::string all_that_is_judged =
-          fmt::format("{} {} {} {} {} {} {} {}", claim.from(), claim.kind(), claim.to(), outcome,
-                      claim.experiment(), claim.statistic(), claim.threshold(), map.false_rate());
+      const std::string all_that_is_judged = fmt::format(
+          "{} {} {} {} {} {} {} {} {}", claim.from(), claim.kind(), claim.to(), outcome, claim.grounds(),
+          claim.experiment(), claim.statistic(), claim.threshold(), map.false_rate());
       if (!checked.insert(all_that_is_judged).second) return;
       ++finding.counts[outcome == "removed" ? "removals" : claim.kind()];
-      const std::string objection = Objection(claim, outcome, tests, map.false_rate());
+      const std::string objection = Objection(claim, outcome, tests, map.false_rate(), mesh);
       if (!objection.empty()) report(claim, objection);
     };
     for (const WrongClaim& wrong : scorer->Score(map).wrong) {

@@ -409,6 +409,30 @@ TEST_F(VerdictTest, FindsFalseAndUnfoundedClaims) {
   ExpectBreach(kEvidence, "can't be read");
 }
 
+TEST_F(VerdictTest, ACallMayRestOnADrivesOnlyIfItSaysSoAndItsHostsAreDedicated) {
+  mesh_ = ParseMesh(R"({"format": 1, "name": "m", "sites": ["east"],
+    "hosts": [{"name": "own", "site": "east", "dedicated": true}, {"name": "h", "site": "east"}],
+    "services": [
+      {"name": "orders", "port": 1, "hosts": ["own"], "endpoints": {"get": [{"calls": [{"to": "auth/get"}]}]}},
+      {"name": "auth", "port": 2, "hosts": ["h"], "endpoints": {"get": []}}],
+    "clients": [{"name": "c", "hosts": ["h"], "rate": 1, "steps": [{"calls": [{"to": "orders/get"}]}]}]})");
+  const auto add_map = [&](int version, const std::string& grounds) {
+    Add(60 + version, fmt::format("map {{ version: {} false_rate: 1e-4 edges {{ from: 'orders' to: 'auth' "
+                                  "kind: 'calls' experiment: 'swap' statistic: {} grounds: '{}' }} }}",
+                                  version, StatisticOfPart(), grounds));
+  };
+  Add(60, fmt::format("tests {{ tests {{ experiment: 'swap' from: 'orders' to: 'auth' kind: 'drives' "
+                      "outcome: 'confirmed' hosts: 'own' {} }} }}",
+                      kPart));
+  add_map(3, "dedicated");
+  EXPECT_THAT(Judge().findings[kEvidence].breaches, testing::IsEmpty());
+  mesh_.hosts[0].dedicated = false;
+  ExpectBreach(kEvidence, "its test is of something else");
+  mesh_.hosts[0].dedicated = true;
+  add_map(4, "");
+  ExpectBreach(kEvidence, "its test is of something else");
+}
+
 TEST_F(VerdictTest, JudgesEachVersionByTheTruthOfItsTime) {
   mesh_ = ParseMesh(R"({"format": 1, "name": "m", "sites": ["east"], "hosts": [{"name": "h", "site": "east"}],
     "services": [

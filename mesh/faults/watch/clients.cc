@@ -48,7 +48,7 @@ void RecordNodes(const Deployment& deployment, const HolderTurns& turns, History
     });
   };
   for (const ClusterNode& node : deployment.nodes) add(node.name, node.role, node.site);
-  for (const Host& host : deployment.mesh.hosts) add(host.name, "agent", host.site);
+  for (const Host& host : deployment.mesh.hosts) add(host.name, host.agent ? "agent" : "host", host.site);
 }
 
 }  // namespace

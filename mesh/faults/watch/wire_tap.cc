@@ -16,11 +16,16 @@ namespace {
 
 constexpr int kLoopback = 1;
 
+// Whether callers may hold its exchanges.
+bool IsAgentless(const Host& host, const std::string& disowned) {
+  return !host.agent || host.name == disowned;
+}
+
 std::map<uint16_t, WireAudit::Protocol> ProtocolsOn(const Deployment& deployment, size_t host,
                                                     const std::string& agentless) {
   std::map<uint16_t, WireAudit::Protocol> protocols;
   const auto is_audited = [&](uint32_t on) {
-    return on == host || deployment.mesh.hosts[on].name == agentless;
+    return on == host || IsAgentless(deployment.mesh.hosts[on], agentless);
   };
   for (const Service& service : deployment.mesh.services) {
     if (std::ranges::none_of(service.hosts, is_audited)) continue;
@@ -41,6 +46,7 @@ WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& i
       site_(deployment.mesh.sites[deployment.mesh.hosts[host].site]),
       address_(ripplemap::Address::Parse(deployment.host_addresses[host]).value()),
       contained_(contained),
+      agent_records_(deployment.mesh.hosts[host].agent && !deployment.mesh.hosts[host].exported),
       audit_(ProtocolsOn(deployment, host, agentless)) {
   const auto ifindex = static_cast<int>(if_nametoindex(interface.c_str()));
   if (ifindex == 0) throw ripplemap::Error("there is no interface {}", interface);
@@ -48,7 +54,7 @@ WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& i
   for (const Service& service : deployment.mesh.services) {
     ports_.insert(service.port);
     for (const uint32_t on : service.hosts) {
-      if (on == host || deployment.mesh.hosts[on].name != agentless) continue;
+      if (on == host || !IsAgentless(deployment.mesh.hosts[on], agentless)) continue;
       agentless_[{ripplemap::Address::Parse(deployment.host_addresses[on]).value(), service.port}] =
           service.name;
     }
@@ -121,7 +127,7 @@ std::vector<TappedHold> WireTap::Finish(const std::vector<Stall>& stalls, const 
                                         HistoryWriter& history) {
   const uint64_t dropped = capture_->Finish();
   auto senders = senders_->Finish();
-  RecordSpans(access, history);
+  if (agent_records_) RecordSpans(access, history);
   const WireReport report = audit_.Report(stalls);
   std::vector<TappedHold> holds;
   for (const WireHold& hold : report.holds) {

@@ -44,6 +44,7 @@ class WireTap {
   const std::string site_;
   const ripplemap::Address address_;
   const bool contained_;
+  const bool agent_records_;       // only then are its spans compared with the wire
   std::map<int, Device> devices_;  // by index
   WireAudit audit_;
   std::set<uint16_t> ports_;                      // of all services

@@ -1,6 +1,6 @@
 // The part of Injectors in which callers hold the replies of hosts with no agent, as in
-// engine/budget/calls.h. Unlike the kernel, it doesn't follow which of the caller's requests are open, so each
-// hold costs the caller one request.
+// engine/budget/calls.h. Unlike the kernel, it doesn't follow which of the caller's requests are open, so
+// each hold costs the caller one request.
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>

@@ -98,7 +98,8 @@ RIPPLE_INLINE struct Load CostOfHeldCall(const struct Account* own, uint32_t ope
 }
 
 // The account must have been advanced for its `latest_class`.
-RIPPLE_INLINE bool CallerCovers(const struct Account* own, uint32_t open, struct BudgetTime now, uint32_t ppm) {
+RIPPLE_INLINE bool CallerCovers(const struct Account* own, uint32_t open, struct BudgetTime now,
+                                uint32_t ppm) {
   return now.steady >= own->calls_rested_at && AccountCovers(own, now, ppm, CostOfHeldCall(own, open));
 }
 

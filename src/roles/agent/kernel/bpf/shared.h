@@ -269,8 +269,8 @@ struct Flow {
   struct Round round;
   struct Ticket ticket;  // of its open request, as in calls.h
   uint16_t ticket_from;  // one more than the number of the Nest that gave that, or 0 if it has none
-  uint16_t owed_us;  // the hold that a swap has put off until the answer
-  uint8_t lane;      // of its latest hold
+  uint16_t owed_us;      // the hold that a swap has put off until the answer
+  uint8_t lane;          // of its latest hold
   uint8_t spared;
   uint8_t client_kind;    // see new_clients.h, like the next
   uint8_t greeting;       // 0 unless its client must be known for a while
