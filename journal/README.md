@@ -17,6 +17,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Attributing calls without an owner](attribution.md)
 - [Giving the baselines their best chance](baselines.md)
 - [The batch codec](batch-codec.md)
+- [Installing beyond Debian](beyond-debian.md)
 - [A blast radius has three tiers](blast-radius-tiers.md)
 - [Bounding the gain](bounding-the-gain.md)
 - [Bursts and twins: two things that a neighbour can't fake](bursts-and-twins.md)
@@ -50,6 +51,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Replacing a lost leader without waiting for its lease](failover.md)
 - [Every way that the engine has been fooled](false-claims.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
+- [Figures of the labs, before 0.6.0](figures-of-the-labs.md)
 - [The first whole map](first-map.md)
 - [Calls in the first minute](first-minute.md)
 - [Flow exports: our own decoder, and proof of completeness](flow-exports.md)
@@ -137,6 +139,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A second review of the pulses](second-review-of-the-pulses.md)
 - [Dividing the leader's work by caller](shards.md)
 - [Sharing the budget between calls and pulses](sharing-the-budget.md)
+- [A manual that leaves rules out](short-manual.md)
 - [The simulator's hosts stall by default](simulator-with-stalls.md)
 - [The simulator: exact, and parallel in space](simulator.md)
 - [Summing latencies at the source, and shipping what tests read](sums-at-the-source.md)
@@ -155,6 +158,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [What a collector spends its CPU on](what-a-collector-spends.md)
 - [A version costs what has changed](what-changed.md)
 - [What exporters send, and what counts as an answer](what-exporters-send.md)
+- [Where the time goes at ten times Kestrel](where-the-time-goes.md)
 - [Which clients may be held](which-clients-may-be-held.md)
 - [Which workload has a socket](which-workload-has-a-socket.md)
 - [Counting the mapper's work at two sizes](work-at-two-sizes.md)
@@ -168,7 +172,6 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
-- [A controller gave an earlier revision of the settings](bugs/settings-revision-goes-back.md)
 - [A sidecar halves a service's estimated gain](bugs/sidecar-halves-the-estimated-gain.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 
@@ -322,6 +325,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Calls from before an instance had its name kept the old one](bugs/earlier-calls-keep-old-names.md)
 - [Egress limits cut a host's calls to its own container](bugs/egress-cuts-own-container.md)
 - [Empty datagrams were not recorded](bugs/empty-datagrams-not-recorded.md)
+- [Catalogs in UTF-16 or Excel's code page were refused outside Debian](bugs/encodings-need-the-c-librarys-modules.md)
 - [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
 - ["Up to" was an estimate](bugs/estimate-printed-as-a-ceiling.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
@@ -674,6 +678,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A synchronous standby had no blast radius](bugs/server-waits-for-its-client.md)
 - [A Service with no endpoints looked idle](bugs/service-with-no-endpoints-looked-idle.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
+- [A controller gave an earlier revision of the settings](bugs/settings-revision-goes-back.md)
 - [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
 - [A share was "measured" though only a part of it was](bugs/share-measured-in-part.md)
 - [Another host's answer at a shared address was taken for a guest's](bugs/shared-address-answer-taken-for-a-guests.md)

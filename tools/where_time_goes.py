@@ -126,8 +126,8 @@ PHASES = [
 def describe_last(phase: Phase, nodes: list[Node], lasts: Counter[str], start: float, end: float) -> str:
     name, times = lasts.most_common(1)[0]
     work = {node.name: node.rise(phase.work, start, end) for node in nodes}
-    cost = {node.name: node.rise("computing", start, end) / max(1, work[node.name]) for node in nodes}
-    more_work, slower = (figures[name] / max(1e-12, median(figures.values())) for figures in (work, cost))
+    cost = {node.name: node.rise("computing", start, end) / work[node.name] for node in nodes}
+    more_work, slower = (figures[name] / median(figures.values()) for figures in (work, cost))
     return (
         f"{name} in {times} of {lasts.total()} spans, with {more_work:.2f} times the median's work, "
         f"at {slower:.2f} times its CPU for each unit"
@@ -135,6 +135,7 @@ def describe_last(phase: Phase, nodes: list[Node], lasts: Counter[str], start: f
 
 
 def row(phase: Phase, nodes: list[Node], start: int, end: int) -> list[str]:
+    nodes = [node for node in nodes if phase.role in node.name and node.rise(phase.work, start, end) > 0]
     marks: list[list[float]] = []
     spent: Counter[str] = Counter()
     lasts: Counter[str] = Counter()
@@ -148,7 +149,7 @@ def row(phase: Phase, nodes: list[Node], start: int, end: int) -> list[str]:
         for node in nodes:
             spent.update(node.uses(span_end, until))
     return [
-        f"{phase.title} ({len(nodes)} machines)",
+        f"{phase.title} (on {len(nodes)})",
         *(f"{median(column):.2f}" for column in zip(*marks, strict=True)),
         *(f"{spent[use] / spent.total():.0%}" for use in USES),
         describe_last(phase, nodes, lasts, start, end),
@@ -163,7 +164,7 @@ def table(args: argparse.Namespace) -> None:
         if samples
     ]
     header = ["phase", "half, s", "90%, s", "last, s", *USES, "most often last"]
-    rows = [row(p, [node for node in nodes if p.role in node.name], args.start, args.end) for p in PHASES]
+    rows = [row(phase, nodes, args.start, args.end) for phase in PHASES]
     for cells in [header, ["---"] * len(header), *rows]:
         print("| " + " | ".join(cells) + " |")
 

@@ -1,6 +1,6 @@
 # A controller gave an earlier revision of the settings
 
-State: open
+State: fixed
 
 **Found by** `ripplemesh faults --seconds 300 --seed 3 --no-agent app-north`, once, on 3ba4415f.
 
@@ -10,4 +10,4 @@ State: open
 
 **What it costs.** A command that is tied to the earlier revision can only be refused as outdated. No setting is lost.
 
-**Not yet tried.** `GetSettings` could always refuse, and commands could ask for a safe revision by a call of their own.
+**Fix.** A reader is now refused, and only a command may ask for an earlier revision. `status` still shows a pause that has one copy, and says that it is unconfirmed. `WithOneCopyAPauseActsButNoSettingIsConfirmed` had demanded the earlier revision.
