@@ -97,6 +97,7 @@ void Elector::Step() {
 }
 
 void Elector::Follow() {
+  if (lease_.CanRest(parts_.clock.Steady())) return;
   const Snapshot seen = parts_.registry.Peek();
   const Micros now = parts_.clock.Steady();
   witnesses_.NoteInForce(seen.head.value);

@@ -20,6 +20,10 @@ bool LeaseWatch::HasRunOut(const Snapshot& seen, Micros now) {
   return last_->late_since && now - *last_->late_since >= kLastChance;
 }
 
+bool LeaseWatch::CanRest(Micros now) const {
+  return last_ && now < last_->first_seen_at + kRest && now + 2 * kLastChance < last_->ends_by;
+}
+
 // One long renewal, as after an election in etcd, counts for little.
 bool PaceWatch::ShouldGiveWay(Micros asked_at, Micros now, std::optional<Micros> offered_at) {
   const Micros took = now - asked_at;

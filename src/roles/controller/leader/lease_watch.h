@@ -23,8 +23,13 @@ class LeaseWatch {
   // Call it many times a second. `now` is by the steady clock, from after `seen` was read. Even a vacant
   // place is watched for a whole life, since etcd may have been emptied under a leader.
   bool HasRunOut(const Snapshot& seen, Micros now);
+  // Whether the next look can wait, because the last one has just shown a new renewal. Such a pause ends long
+  // before the last chance begins, and each renewal is dated by the one before, so no takeover comes later.
+  bool CanRest(Micros now) const;
 
  private:
+  static constexpr Micros kRest = 250 * kMillisecond;
+
   struct Sighting {
     std::string token;
     Micros renewal = 0;        // by the leader's clock

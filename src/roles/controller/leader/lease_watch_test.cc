@@ -73,6 +73,24 @@ TEST_F(Lease, ASilentLeaderIsReplacedAndCannotRenew) {
   EXPECT_EQ(registry_.Read().renewed_at(), 0);
 }
 
+TEST_F(Lease, AFollowerThatRestsLooksLessAndTakesOverAsSoon) {
+  for (int renewals = 30; renewals < 33; ++renewals) {
+    etcd_.EndAllLeases();
+    const Claim claim = registry_.Campaign("c0").value();
+    int looks = 0;
+    const auto wins = [&] { return !watch_.CanRest(clock_.Steady()) && ++looks > 0 && FollowerWins(); };
+    for (int i = 0; i < renewals; ++i) {
+      registry_.Renew(claim, leader_clock_.Steady());
+      ASSERT_FALSE(wins());
+      Wait(kPoll);
+    }
+    EXPECT_LE(looks, renewals / 3 + 1);
+    Micros waited = kPoll;
+    for (; waited < kMinute && !wins(); waited += kPoll) Wait(kPoll);
+    EXPECT_EQ(waited, LeaseWatch::kLife);
+  }
+}
+
 TEST_F(Lease, TheWaitGoesOnWhileEtcdElectsItsOwnLeader) {
   Renew();
   ASSERT_FALSE(FollowerWins());

@@ -37,7 +37,7 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       "--enable-grpc-gateway=false",
       "--pre-vote",
       // An election then takes 0.5 to 1 s, and ends within the lease of the leading controller.
-      "--heartbeat-interval=50",
+      "--heartbeat-interval=100",
       "--election-timeout=500",
       "--grpc-keepalive-min-time=500ms",
       // Each command stores all the settings anew, and nothing reads the past.

@@ -13,7 +13,11 @@ Process StartEmpty(pb::Config config, const Credentials& credentials, const Etcd
     config.mutable_etcd_tls()->set_certificate(files->certificate);
     config.mutable_etcd_tls()->set_key(files->key);
   }
-  return Process({.arguments = EtcdCommand(config, start), .own_group = false, .folder = start.folder});
+  // With more threads, each of its few messages would wake several.
+  return Process({.arguments = EtcdCommand(config, start),
+                  .environment = {"GOMAXPROCS=1"},
+                  .own_group = false,
+                  .folder = start.folder});
 }
 
 }  // namespace

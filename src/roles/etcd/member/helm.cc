@@ -16,8 +16,6 @@ constexpr Micros kLongestJoinPause = 8 * kSecond;
 constexpr Micros kLongestCatchUp = Helm::kLongestPatience;
 constexpr Micros kSettled = 10 * kMinute;
 constexpr int kServiceForPatience = 10;  // seconds of service that take one off the patience
-// Two round trips of this length take a good part of the controllers' lease.
-constexpr Micros kSlowRoundTrip = 150 * kMillisecond;
 constexpr Micros kLongestSlowness = 2 * kSecond;
 
 Micros Doubled(Micros time, int times, Micros limit) {
@@ -58,6 +56,15 @@ bool TakesPart(const Sighting& sighting, const pb::Generation& newest) {
 
 bool IsLater(const pb::Generation& a, const pb::Generation& b) {
   return std::pair(a.number(), a.founder()) > std::pair(b.number(), b.founder());
+}
+
+bool IsAllWell(const Sightings& sightings) {
+  const pb::Generation& newest = Newest(sightings);
+  const auto is_well = [&](const Sighting& seen) {
+    return seen.state && seen.serves && !seen.revoked && !IsLater(newest, seen.state->generation()) &&
+           seen.state->quorum_round_trip_us() <= Helm::kSlowRoundTrip;
+  };
+  return std::ranges::all_of(sightings, is_well, &Sightings::value_type::second);
 }
 
 bool Helm::IsInvited(const pb::Generation& generation) const {

@@ -26,6 +26,9 @@ struct Sighting {
 };
 using Sightings = std::map<std::string, Sighting>;  // by name, for all members
 
+// Every member answers, serves and is near the others, so that a supervisor has nothing to decide.
+bool IsAllWell(const Sightings& sightings);
+
 // Not thread-safe.
 class Helm {
  public:
@@ -35,6 +38,8 @@ class Helm {
   static constexpr Micros kLongestPatience = 50 * kSecond;
   // How long a member may lag before it joins again, empty. It doubles each time.
   static constexpr Micros kCatchUp = 15 * kSecond;
+  // Two round trips of this length take a good part of the controllers' lease.
+  static constexpr Micros kSlowRoundTrip = 150 * kMillisecond;
 
   struct Order {
     enum Kind {

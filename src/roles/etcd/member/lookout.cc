@@ -11,6 +11,9 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kPollPause = 200 * kMillisecond;
+// While all is well it asks at one turn in so many. A lost quorum shows at the own etcd, and ends the calm.
+constexpr int kCalmTurns = 6;
+constexpr int kCalmTurnsOfOwnEtcd = 2;
 constexpr Micros kCallTimeout = 2 * kSecond;
 constexpr size_t kRoundTripsKept = 4;
 constexpr Micros kWritePause = kSecond;
@@ -50,12 +53,20 @@ void Lookout::Forget() {
   report_.problem = "starting";
 }
 
+bool Lookout::Rests(int& skipped, int calm_turns) const {
+  skipped = calm_ ? (skipped + 1) % calm_turns : 0;
+  return skipped != 0;
+}
+
 void Lookout::AskSupervisor() {
+  if (Rests(supervisor_skips_, kCalmTurns)) return;
   const Micros revoked_through = KnownRevocations().Through(RoleName(Role::kEtcd), name_);
   pb::SupervisorState state;
   const Micros asked_at = SystemClock().Steady();
   const bool answers = supervisor_.Describe(Within(kCallTimeout).get(), {}, &state).ok();
   round_trips_.push_back(SystemClock().Steady() - asked_at);
+  // One slow answer is followed up at once, since only several in a row count.
+  if (round_trips_.back() > Helm::kSlowRoundTrip) supervisor_skips_ = kCalmTurns - 1;
   if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
   const std::string revocation = fmt::format("1 {}", revoked_through);  // the format comes first
   {
@@ -69,13 +80,15 @@ void Lookout::AskSupervisor() {
 }
 
 void Lookout::AskEtcd() {
+  if (Rests(etcd_skips_, is_own_ ? kCalmTurnsOfOwnEtcd : kCalmTurns)) return;
   const Micros asked_at = SystemClock().Steady();
   std::string problem;
   bool leads = false;
   bool reads = false;
   try {
     etcd_.Get("/");
-    leads = is_own_ && etcd_.Leads();
+    if (is_own_ && (!calm_ || asked_at >= next_write_)) leads_ = etcd_.Leads();
+    leads = leads_;
     reads = true;
     if (is_own_ && asked_at >= next_write_) {
       etcd_.ListThroughLog("/supervisor/", Transaction().IfAbsent(std::string(kWriteBytes, '/')));

@@ -2,6 +2,7 @@
 
 #include <absl/synchronization/mutex.h>
 
+#include <atomic>
 #include <deque>
 #include <optional>
 #include <string>
@@ -33,8 +34,12 @@ class Lookout {
   // Drops what is known of its etcd, which is about to be replaced.
   void Forget();
   EtcdClient& etcd() { return etcd_; }
+  // While all is well, no decision waits for news of another member, so it asks less often.
+  void SetCalm(bool calm) { calm_ = calm; }
 
  private:
+  // Whether a thread that has `skipped` so many turns may skip this one too.
+  bool Rests(int& skipped, int calm_turns) const;
   void AskSupervisor();
   void AskEtcd();
 
@@ -43,7 +48,11 @@ class Lookout {
   // The revocation that its supervisor last answered in spite of, as text. Both are AskSupervisor's alone.
   DurableFile rekeyed_;
   std::string cleared_of_;
-  Micros next_write_ = 0;  // AskEtcd's alone
+  int supervisor_skips_ = 0;
+  Micros next_write_ = 0;  // these three are AskEtcd's alone
+  int etcd_skips_ = 0;
+  bool leads_ = false;
+  std::atomic<bool> calm_ = false;
   EtcdClient etcd_;
   pb::EtcdSupervisor::Stub supervisor_;
   std::deque<Micros> round_trips_;  // AskSupervisor's alone

@@ -16,6 +16,7 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kStepPause = 50 * kMillisecond;
+constexpr Micros kCalmStepPause = 200 * kMillisecond;
 constexpr Micros kStopGrace = 2 * kSecond;  // in which a leader hands over
 
 std::map<std::string, std::string> RaftUrls(const pb::Config& config) {
@@ -55,7 +56,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       } catch (const std::exception& error) {
         failure_ = error.what();
       }
-    } while (SleepFor(kStepPause, node_.stop));
+    } while (SleepFor(calm_ ? kCalmStepPause : kStepPause, node_.stop));
     if (etcd_) etcd_->process().Stop(kStopGrace);
   }
 
@@ -78,6 +79,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     }
     sightings[self_.name()] = {.state = Publish(), .serves = etcd_ && sightings[self_.name()].serves};
     Report(sightings);
+    calm_ = IsAllWell(sightings);
+    for (auto& [name, lookout] : lookouts_) lookout.SetCalm(calm_);
 
     const Helm::Order order = helm_.Decide(sightings, SystemClock().Steady());
     if (order.kind == Helm::Order::kFound) Found();
@@ -234,6 +237,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   std::optional<GatedEtcd> etcd_;
   std::optional<Learner> learner_;
   std::map<std::string, Micros> unseated_for_;
+  bool calm_ = false;
   bool gave_way_ = false;  // to another learner, in its last try to join
   std::string failure_;    // the last, since its etcd last served
   std::string problem_ = "starting";
