@@ -12,6 +12,8 @@ site: kubernetes
 # Their workloads are never held. Nor are those of the system's namespaces and of the release's own.
 exemptNamespaces: []
 retentionMinutes: 1440
+# How long the times and names of messages stay, which only tests and `ripplemesh replay` read.
+messageRetentionMinutes: 15
 logLevel: info
 # Under SELinux, the type of the pods that use their node's network or folders. "" leaves them the runtime's default.
 seLinuxType: spc_t

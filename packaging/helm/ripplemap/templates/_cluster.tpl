@@ -13,6 +13,10 @@ log_level: {{ .Values.logLevel }}
 agent: {{ toJson .Values.agents.config }}
 collector:
   retention_minutes: {{ int .Values.retentionMinutes }}
+  {{- /* 0.5.0 refuses the key, so its pods can still restart during an upgrade that leaves the default. */}}
+  {{- if ne (int (default 15 .Values.messageRetentionMinutes)) 15 }}
+  message_retention_minutes: {{ int .Values.messageRetentionMinutes }}
+  {{- end }}
   {{- if not $servers.storageClass }}
   max_mib: {{ int (default 102400 $servers.nodeFolderMiB) }}
   {{- end }}
