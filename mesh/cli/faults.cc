@@ -79,6 +79,9 @@ void AddFaultsCommand(CLI::App& app) {
       ->add_option("--upgrade-from", options->older_program,
                    "Start with this older ripplemap, and upgrade under faults")
       ->check(CLI::ExistingFile);
+  faults->add_option("--message-minutes", options->message_minutes, "How soon the collectors thin records")
+      ->check(CLI::PositiveNumber)
+      ->excludes("--upgrade-from");
   faults
       ->add_option("--no-agent", options->no_agent,
                    "Have the catalog say in turn that this host has no agent, and that it has one")

@@ -17,15 +17,27 @@ Micros RetentionOf(const History& events) {
   return stated.empty() ? ripplemap::kDay : stated.front().get().retention();
 }
 
+Micros MessageRetentionOf(const History& events) {
+  const auto stated = EventsOf(events, Event::kMessageRetention);
+  return stated.empty() ? ripplemap::kDay : stated.front().get().message_retention();
+}
+
 // The retention counts from the span's last record.
 Micros OwedUntil(const history::Batch& batch, Micros retention) {
   return SpanStart(batch.span() + 1) + retention;
 }
 
+// The digests that the batch may have at that time.
+std::set<uint64_t> FormsOf(const history::Batch& batch, Micros time, Micros message_retention) {
+  if (time < OwedUntil(batch, message_retention)) return {batch.digest()};
+  return {batch.digest(), batch.rounded_digest()};
+}
+
 using Place = std::pair<int64_t, uint32_t>;  // span and index
 Place PlaceOf(const history::Batch& batch) { return {batch.span(), batch.index()}; }
 
-void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Micros retention, Finding& finding) {
+void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Micros retention,
+                Micros message_retention, Finding& finding) {
   const history::Query& query = event.query();
   std::map<Place, uint64_t> given;
   for (const history::Batch& batch : query.batches()) {
@@ -37,7 +49,7 @@ void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Micros r
     if (batch.span() < query.first_span() || batch.span() >= query.end_span()) continue;
     const auto found = given.extract(PlaceOf(batch));
     const bool owed = acknowledged <= query.began() && OwedUntil(batch, retention) > event.at();
-    if (found ? found.mapped() == batch.digest() : !owed) continue;
+    if (found ? FormsOf(batch, event.at(), message_retention).contains(found.mapped()) : !owed) continue;
     finding.Breach(event.at(), "{}: batch {} of span {}, acknowledged at {}, is {}", batch.host(),
                    batch.index(), batch.span(), acknowledged, found ? "changed" : "missing");
   }
@@ -49,6 +61,7 @@ void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Micr
                  Finding& finding) {
   std::map<uint64_t, std::set<std::string>> holders;  // machines, by digest
   const Nodes nodes = NodesOf(events);
+  const Micros message_retention = MessageRetentionOf(events);
   Micros read_at = 0;
   for (const Event& event : EventsOf(events, Event::kHolding)) {
     read_at = event.at();
@@ -64,9 +77,14 @@ void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Micr
       continue;
     }
     finding.counts["acknowledged records"] += batch.records();
-    if (holders[batch.digest()].size() >= kCopies) continue;
+    std::set<std::string> machines;
+    for (const uint64_t digest : FormsOf(batch, read_at, message_retention)) {
+      machines.insert(holders[digest].begin(), holders[digest].end());
+      if (digest != batch.digest()) finding.counts["thinned copies"] += holders[digest].size();
+    }
+    if (machines.size() >= kCopies) continue;
     finding.Breach(read_at, "{}: batch {} of span {}, acknowledged at {}, has {} copies in the end",
-                   batch.host(), batch.index(), batch.span(), acknowledged, holders[batch.digest()].size());
+                   batch.host(), batch.index(), batch.span(), acknowledged, machines.size());
   }
 }
 
@@ -99,9 +117,10 @@ void CheckDurability(const History& events, Finding& finding) {
   for (const Event& event : EventsOf(events, Event::kHolding)) CheckExpired(event, retention, finding);
   CheckEarlySpans(events, retention, finding);
   auto sent = SentBatches(events);
+  const Micros message_retention = MessageRetentionOf(events);
   for (const Event& event : EventsOf(events, Event::kQuery)) {
     ++finding.counts["queries"];
-    CheckQuery(event, sent[event.query().host()], retention, finding);
+    CheckQuery(event, sent[event.query().host()], retention, message_retention, finding);
   }
   for (const auto& [host, batches] : sent) CheckCopies(events, batches, retention, finding);
 }

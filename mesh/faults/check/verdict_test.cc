@@ -380,6 +380,16 @@ TEST_F(VerdictTest, ABatchMustStayForTheRetentionAndThenGo) {
   ExpectBreach(kDurability, "c3 still holds span 1");
 }
 
+TEST_F(VerdictTest, ABatchMayBeThinnedOnlyOnceItsMessagesHaveHadTheirTime) {
+  Add(0, "message_retention: 60000000");
+  Add(21, "sent { host: 'w' span: 2 digest: 8 rounded_digest: 9 }");
+  const std::string thinned = "query { host: 'w' first_span: 2 end_span: 3 batches { span: 2 digest: 9 } }";
+  Add(75000000, thinned);
+  EXPECT_TRUE(Judge().Kept());
+  Add(74999999, thinned);
+  ExpectBreach(kDurability, "is changed");
+}
+
 TEST_F(VerdictTest, FindsAVersionThatWentBackChangedOrIsLost) {
   Add(60, "read { controller: 'b' began: 31 version: 1 digest: 1 }");
   ExpectBreach(kVersions, "b gave version 1 after 2");

@@ -71,10 +71,8 @@ void SetRetention(const Deployment& deployment, const fs::path& cluster, const T
     const fs::path file = ripplemap::NodeConfigFile(cluster, node.name);
     ripplemap::pb::Config config = ripplemap::LoadConfig(file);
     config.mutable_collector()->set_retention_minutes(options.retention_minutes);
-    // Messages are read back too. 0.5.0 refuses this setting, so an upgrade's trial must end within its
-    // default.
-    if (options.older_program.empty())
-      config.mutable_collector()->set_message_retention_minutes(options.retention_minutes);
+    if (options.older_program.empty())  // 0.5.0 refuses this setting
+      config.mutable_collector()->set_message_retention_minutes(options.message_minutes);
     ripplemap::WriteFile(file, ripplemap::ToYaml(config));
   }
 }
@@ -116,6 +114,8 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
                  .udp_services = options.udp_services,
                  .disowned_agent = options.no_agent});
   history.Add([&](Event& event) { event.set_retention(options.retention_minutes * ripplemap::kMinute); });
+  history.Add(
+      [&](Event& event) { event.set_message_retention(options.message_minutes * ripplemap::kMinute); });
   history.Add([&](Event& event) { event.set_removal_silence(options.removal_seconds * kSecond); });
   TimerProbe probe;
   std::list<WireTap> taps;

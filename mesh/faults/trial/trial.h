@@ -17,6 +17,7 @@ struct TrialOptions {
   uint32_t seconds = 0;
   uint64_t seed = 1;
   uint32_t retention_minutes = ripplemap::kDay / ripplemap::kMinute;
+  uint32_t message_minutes = 15;  // as collector.message_retention_minutes, which is 15 in an upgrade
   uint32_t removal_seconds = ripplemap::kDay / ripplemap::kSecond;
   Isolation isolation = Isolation::kNone;
   std::vector<std::string> drills;  // to play before the random faults

@@ -28,16 +28,20 @@ uint64_t DigestOf(const google::protobuf::Message& message) {
 }
 
 history::Batch Describe(const ripplemap::Batch& batch, bool complete) {
-  uint64_t digest = 0;
-  for (const ripplemap::FlowRecord& flow : batch.flows) {
-    digest += Hash(fmt::format("{} {} {}", ConnectionKey(flow.ends), flow.start, flow.duration_us));
-  }
+  const auto digest = [&](Micros unit) {
+    uint64_t sum = 0;
+    for (const ripplemap::FlowRecord& flow : batch.flows)
+      sum +=
+          Hash(fmt::format("{} {} {}", ConnectionKey(flow.ends), flow.start / unit * unit, flow.duration_us));
+    return sum;
+  };
   history::Batch described;
   described.set_host(batch.header.piece.host);
   described.set_span(batch.header.piece.span);
   described.set_index(batch.header.index);
   described.set_records(batch.flows.size());
-  described.set_digest(digest);
+  described.set_digest(digest(1));
+  described.set_rounded_digest(digest(ripplemap::kMillisecond));
   described.set_complete(complete);
   return described;
 }

@@ -119,6 +119,9 @@ class BitReader {
     return zeros;
   }
 
+  // In bits.
+  size_t position() const { return position_; }
+
   // What follows the byte being read.
   std::string_view Rest() const { return bytes_.substr((position_ + 7) / 8); }
 

@@ -196,10 +196,19 @@ class ChannelReader {
       request.handshake_us = mark >> kTurnBits;
       request.turn = static_cast<TurnKind>(mark % (1 << kTurnBits));
     }
+    if (marks_version_ >= 2) GetMargins(channel);
+  }
+
+  void GetWithoutMessages(ChannelRecord& channel) {
+    channel.request_count = GetSize();
+    channel.replies.resize(GetSize() > 0 && channel.udp ? 1 : 0);
+    channel.trials.resize(GetSize());
+    columns_[kShapes].Get();  // its connections
+    channel.owner = columns_[kShapes].Get();
+    for (Trial& trial : channel.trials) trial.coin = GetCoin();
     if (marks_version_ < 2) return;
-    channel.doubtful = marks_.Get();
-    channel.pings = marks_.Get();
-    channel.redirected = marks_.Get() != 0;
+    for (uint32_t i = 0; i < channel.request_count; ++i) marks_.Get();
+    GetMargins(channel);
   }
 
   void GetOutline(ChannelRecord& channel) {
@@ -219,6 +228,18 @@ class ChannelReader {
     if (size > messages_left_) throw Error("a batch has more messages than its header says");
     messages_left_ -= size;
     return size;
+  }
+
+  void GetMargins(ChannelRecord& channel) {
+    channel.doubtful = marks_.Get();
+    channel.pings = marks_.Get();
+    channel.redirected = marks_.Get() != 0;
+  }
+
+  Coin GetCoin() {
+    Coin coin = coins_.Decode(columns_[kCoins].Get());
+    if (coin.marked) coin.held_us = columns_[kHeld].Get();
+    return coin;
   }
 
   void GetMessages(std::vector<Message>& messages, uint16_t list) {
@@ -252,8 +273,7 @@ class ChannelReader {
         trial.name = columns_[kTrialNames].Get();
       }
       trial.at = static_cast<Offset>(time);
-      trial.coin = coins_.Decode(columns_[kCoins].Get());
-      if (trial.coin.marked) trial.coin.held_us = columns_[kHeld].Get();
+      trial.coin = GetCoin();
     }
   }
 
@@ -265,7 +285,8 @@ class ChannelReader {
   std::vector<ConnectionState> connections_;
 };
 
-ChannelTable ReadChannels(std::string_view bytes, size_t count, size_t messages, bool outline) {
+ChannelTable ReadChannels(std::string_view bytes, size_t count, size_t messages,
+                          void (ChannelReader::*get)(ChannelRecord&)) {
   std::vector<ChannelRecord> channels(count);
   if (count == 0) return {.has_marks = VersionOfMarks(bytes) > 0};
   ColumnReader in(bytes);
@@ -285,7 +306,7 @@ ChannelTable ReadChannels(std::string_view bytes, size_t count, size_t messages,
     channel.udp = (routes[i].tag & kUdpTag) != 0;
     channel.recorded_until = static_cast<Offset>(until[i]);
     channel.doubtful = UINT32_MAX;  // unless its marks tell
-    outline ? reader.GetOutline(channel) : reader.GetChannel(channel);
+    (reader.*get)(channel);
     channel.request_count += channel.requests.size() + left_out[i];
     channel.extra_turns = std::min<uint64_t>(extra_turns[i], channel.request_count);
     channel.doubtful = std::min(channel.doubtful, channel.request_count - channel.extra_turns);
@@ -312,11 +333,15 @@ std::string EncodeChannels(std::span<const ChannelRecord> channels) {
 }
 
 ChannelTable DecodeChannels(std::string_view bytes, size_t count, size_t messages) {
-  return ReadChannels(bytes, count, messages, /*outline=*/false);
+  return ReadChannels(bytes, count, messages, &ChannelReader::GetChannel);
 }
 
 ChannelTable OutlineChannels(std::string_view bytes, size_t count, size_t messages) {
-  return ReadChannels(bytes, count, messages, /*outline=*/true);
+  return ReadChannels(bytes, count, messages, &ChannelReader::GetOutline);
+}
+
+ChannelTable DecodeWithoutMessages(std::string_view bytes, size_t count, size_t messages) {
+  return ReadChannels(bytes, count, messages, &ChannelReader::GetWithoutMessages);
 }
 
 }  // namespace ripplemap

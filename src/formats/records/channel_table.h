@@ -26,5 +26,8 @@ struct ChannelTable {
 ChannelTable DecodeChannels(std::string_view bytes, size_t count, size_t messages);
 // The same, for an Outline.
 ChannelTable OutlineChannels(std::string_view bytes, size_t count, size_t messages);
+// The same, as a thinned batch keeps it: with no messages but one reply of an answered UDP flow, and with
+// only the coins of the trials.
+ChannelTable DecodeWithoutMessages(std::string_view bytes, size_t count, size_t messages);
 
 }  // namespace ripplemap

@@ -12,6 +12,7 @@
 #include "formats/records/channel_table.h"
 #include "formats/records/outline.h"
 #include "formats/records/owner_table.h"
+#include "formats/records/reply_label.h"
 #include "formats/records/trace_table.h"
 #include "plumbing/base/error.h"
 
@@ -167,14 +168,8 @@ std::string EncodeReplyTables(const std::vector<ReplyRecord>& replies, SpanId sp
   for (const ReplyRecord& reply : replies)
     by_client[reply.swap ? reply.ends.server : reply.ends.client].push_back(reply);
   std::string bytes;
-  for (const auto& [client, own] : by_client) {
-    const std::string table = EncodeReplyTrials(own, span);
-    BitWriter label;
-    label.PutAddress(client);
-    label.PutNumber(own.size());
-    label.PutNumber(table.size());
-    bytes += std::move(label).Finish() + table;
-  }
+  for (const auto& [client, own] : by_client)
+    bytes += WithReplyLabel(client, own.size(), EncodeReplyTrials(own, span));
   return bytes;
 }
 

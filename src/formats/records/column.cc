@@ -11,6 +11,8 @@ namespace {
 // are. Distances under kEscape are in unary, and the rest are replaced by the width itself.
 constexpr unsigned kEscape = 8;
 constexpr unsigned kWidthBits = 7;
+// In the place of a fixed width. The minimum's place then has a unit, and a column of its multiples follows.
+constexpr unsigned kInUnits = 127;
 
 // A moving average of recent widths, in sixteenths.
 class ExpectedWidth {
@@ -85,7 +87,27 @@ void ColumnWriter::Put(const Column& column) {
   });
 }
 
-Column ColumnReader::Get(size_t length) {
+void ColumnWriter::PutInUnits(const Column& column, uint64_t unit) {
+  if (column.empty()) return;
+  bits_.Put(1, 1);
+  bits_.PutNumber(unit);
+  bits_.Put(kInUnits, kWidthBits);
+  Put(column);
+}
+
+void ColumnWriter::Copy(std::string_view bytes, size_t from, size_t to) {
+  constexpr size_t kStep = 56;
+  BitReader in(bytes.substr(from / 8));
+  in.Get(from % 8);
+  bits_.PutMany(to - from, [&](BitWriter::Pen& pen) {
+    for (size_t at = from; at < to; at += kStep) {
+      const unsigned width = std::min(kStep, to - at);
+      pen.Put(in.Get(width), width);
+    }
+  });
+}
+
+Column ColumnReader::Get(size_t length, bool may_have_unit) {
   Column column(length);
   if (length == 0) return column;
   if (bits_.Get(1) == 0) {
@@ -94,6 +116,11 @@ Column ColumnReader::Get(size_t length) {
   }
   const uint64_t least = bits_.GetNumber();
   const unsigned width = bits_.Get(kWidthBits);
+  if (width == kInUnits && may_have_unit) {
+    column = Get(length, false);
+    for (uint64_t& value : column) value *= least;
+    return column;
+  }
   for (uint64_t& value : column) value = least + bits_.Get(width);
   return column;
 }

@@ -20,6 +20,10 @@ Column Sums(Column column);
 class ColumnWriter {
  public:
   void Put(const Column& column);
+  // The values that are read back are these times `unit`. 0.5.0 refuses such a column.
+  void PutInUnits(const Column& column, uint64_t unit);
+  // Takes over the columns that lie between two positions of a reader of `bytes`.
+  void Copy(std::string_view bytes, size_t from, size_t to);
   std::string Finish() && { return std::move(bits_).Finish(); }
 
  private:
@@ -30,13 +34,16 @@ class ColumnWriter {
 class ColumnReader {
  public:
   explicit ColumnReader(std::string_view bytes) : bits_(bytes) {}
-  Column Get(size_t length);
+  Column Get(size_t length) { return Get(length, true); }
   // Reads a column of one value, which may be at most `limit`.
   size_t GetCount(size_t limit);
   // What follows the columns that have been read, and their padding.
   std::string_view Rest() const { return bits_.Rest(); }
+  size_t position() const { return bits_.position(); }
 
  private:
+  Column Get(size_t length, bool may_have_unit);
+
   BitReader bits_;
 };
 

@@ -158,6 +158,33 @@ Table DecodeTable(std::string_view bytes, size_t count, BatchFormat format) {
   return table;
 }
 
+std::string RoundTimes(std::string_view bytes, size_t count) {
+  if (count == 0) return {};
+  ColumnReader in(bytes);
+  const std::vector<Table::Group> groups = GetGroups(in, count);
+  ColumnWriter out;
+  out.Copy(bytes, 0, in.position());
+  Column first_times = in.Get(groups.size());
+  const Column first_ports = in.Get(groups.size());
+  Column steps = in.Get(count - groups.size());
+  auto step = steps.begin();
+  for (size_t group = 0; group < groups.size(); ++group) {
+    uint64_t time = first_times[group];
+    uint64_t rounded = first_times[group] /= kMillisecond;
+    for (size_t i = 1; i < groups[group].size; ++i, ++step) {
+      time += *step;
+      *step = time / kMillisecond - rounded;
+      rounded += *step;
+    }
+    if (static_cast<int64_t>(time) < 0) return std::string(bytes);
+  }
+  out.PutInUnits(first_times, kMillisecond);
+  out.Put(first_ports);
+  out.PutInUnits(steps, kMillisecond);
+  out.Copy(bytes, in.position(), 8 * bytes.size());
+  return std::move(out).Finish();
+}
+
 std::vector<Table::Group> DecodeGroups(std::string_view bytes, size_t count) {
   if (count == 0) return {};
   ColumnReader in(bytes);

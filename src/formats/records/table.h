@@ -46,4 +46,8 @@ std::string EncodeTable(Table table);
 Table DecodeTable(std::string_view bytes, size_t count, BatchFormat format);
 std::vector<Table::Group> DecodeGroups(std::string_view bytes, size_t count);
 
+// The same table with its times rounded down to whole milliseconds, which saves ten bits a row. Its other
+// columns are copied, and not decoded. Times from before the table's origin leave it as it is.
+std::string RoundTimes(std::string_view bytes, size_t count);
+
 }  // namespace ripplemap

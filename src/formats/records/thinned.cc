@@ -4,20 +4,25 @@
 
 #include "formats/records/channel_table.h"
 #include "formats/records/codec.h"
+#include "formats/records/reply_label.h"
+#include "formats/records/table.h"
 
 namespace ripplemap {
 namespace {
 
-// It takes the place of the notes, which only tests read. To earlier releases it is their unknown field 1001.
+// It takes the place of the notes, which only tests read. To earlier releases it is their unknown field 1001,
+// whose value is the version of the thinned form.
 constexpr std::string_view kThinned = "\xc8\x3e\x01";
 
-// The record becomes one whose listing stopped at once. A `recorded_until` of 0 would mean that the beginning
-// of a UDP flow was missed, and a flow without a reply that nobody answered it.
-void DropMessages(ChannelRecord& channel) {
-  channel.recorded_until = std::min<Offset>(channel.recorded_until, 1);
-  channel.requests.clear();
-  channel.replies.assign(channel.udp && !channel.replies.empty() ? 1 : 0, Message());
-  for (Trial& trial : channel.trials) trial = {.coin = trial.coin};
+// No query prints a trial's name.
+std::string ThinReplyTables(std::string_view bytes) {
+  std::string tables;
+  for (const auto& [client, stored] : RepliesByClient(bytes)) {
+    Table table = DecodeTable(stored.bytes, stored.count, stored.format);
+    for (Table::Entry& entry : table.entries) entry.extra = 0;
+    tables += WithReplyLabel(client, stored.count, RoundTimes(EncodeTable(std::move(table)), stored.count));
+  }
+  return tables;
 }
 
 }  // namespace
@@ -27,16 +32,20 @@ std::optional<std::string> ThinBatch(std::string_view bytes) {
   if (summary.header.source != Source::kAgent || summary.header.format == BatchFormat::kRmb1)
     return std::nullopt;
   EncodedRecords records = TakeApartBatch(bytes);
-  if (records.notes == kThinned || (summary.messages == 0 && records.trace_table.empty()))
+  if (records.notes == kThinned ||
+      (summary.messages + summary.flows + summary.replies == 0 && records.trace_table.empty()))
     return std::nullopt;
-  ChannelTable table = DecodeChannels(records.channel_table, summary.channels, summary.messages);
+  ChannelTable table = DecodeWithoutMessages(records.channel_table, summary.channels, summary.messages);
   if (!table.has_marks) return std::nullopt;
   records.counts.messages = records.counts.requests = 0;
   for (ChannelRecord& channel : table.channels) {
-    DropMessages(channel);
+    // Its listing stopped at once. 0 would mean that the beginning of a UDP flow was missed.
+    channel.recorded_until = std::min<Offset>(channel.recorded_until, 1);
     records.counts.messages += MessageCount(channel);
   }
   records.channel_table = EncodeChannels(table.channels);
+  records.flow_table = RoundTimes(records.flow_table, summary.flows);
+  records.reply_tables = ThinReplyTables(bytes);
   records.trace_table.clear();
   records.notes = kThinned;
   return AssembleBatch(summary.header, records);

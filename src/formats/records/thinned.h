@@ -1,9 +1,10 @@
 // Most of a batch's bytes are the times and names of messages, which only tests read, and only for minutes.
 // So a collector later keeps a thinned batch in its place.
 //
-// That is a batch like any other, under the same name, and every release since 0.4.0 reads it. It has all the
-// connections, owners, counts and reply trials, and the coin of every other trial. It therefore gives the
-// same sums and the same lines of a query, and tells of the same callers. It must never be tested.
+// That is a batch like any other, under the same name. It has all the connections, owners, counts and reply
+// trials, and the coin of every other trial, but their starts are rounded down to the millisecond. Otherwise
+// it gives the same lines of a query, and the same sums, and tells of the same callers. It must never be
+// tested. 0.5.0's collectors store and sum it, but no program of that release can list its connections.
 #pragma once
 
 #include <optional>

@@ -49,14 +49,16 @@ Batch BusyBatch(SpanId span, uint32_t index = 0) {
   return batch;
 }
 
-TEST(ThinnedBatch, IsSmallAndGivesTheSameLinesSumsAndCallers) {
+TEST(ThinnedBatch, IsSmallAndGivesTheSameLinesToTheMillisecondAndTheSameSumsAndCallers) {
   const std::string bytes = EncodeBatch(BusyBatch(1000));
   const std::string thin = ThinBatch(bytes).value();
   EXPECT_LT(thin.size(), bytes.size() / 4);
   EXPECT_FALSE(ThinBatch(thin));
   const Catalog catalog = SampleCatalog();
-  const auto read = [&](const std::string& stored) {
-    const Batch batch = DecodeBatch(stored);
+  const auto read = [&](const std::string& stored, Micros unit) {
+    Batch batch = DecodeBatch(stored);
+    for (FlowRecord& flow : batch.flows) flow.start -= flow.start % unit;
+    for (ReplyRecord& reply : batch.replies) reply.start -= reply.start % unit;
     HostSum sum;
     sum.Add(DecodeOutline(stored));
     std::set<std::tuple<Address, uint16_t, uint64_t, uint32_t>> rows;
@@ -65,10 +67,23 @@ TEST(ThinnedBatch, IsSmallAndGivesTheSameLinesSumsAndCallers) {
     return std::tuple(FlowLines(batch, true, {.catalog = &catalog, .everything = true}), rows,
                       Sightings().FindNew(ResolveHostSpan(catalog, 0, 1000, batches)).DebugString());
   };
-  EXPECT_EQ(read(thin), read(bytes));
-  EXPECT_THAT(std::get<2>(read(thin)), testing::HasSubstr("udp: true"));
+  EXPECT_EQ(read(thin, 1), read(bytes, kMillisecond));
+  EXPECT_NE(read(thin, 1), read(bytes, 1));
+  EXPECT_THAT(std::get<2>(read(thin, 1)), testing::HasSubstr("udp: true"));
   EXPECT_TRUE(IsThinned(DecodeBatch(thin)));
   EXPECT_FALSE(IsThinned(DecodeBatch(bytes)));
+}
+
+TEST(ThinnedBatch, KeepsTheMarginsOfChannelsAndTheStartsOfAWildClock) {
+  Batch batch = BusyBatch(1000);
+  batch.flows = {{.start = SpanStart(1000) - 2 * kHour + 123}, {.start = SpanStart(1000) + 456}};
+  const Batch thin = DecodeBatch(ThinBatch(EncodeBatch(batch)).value());
+  EXPECT_THAT(thin.flows, testing::UnorderedElementsAreArray(batch.flows));
+  ASSERT_EQ(thin.channels.size(), batch.channels.size());
+  for (const ChannelRecord& channel : thin.channels) {
+    EXPECT_EQ(std::tuple(channel.request_count, channel.extra_turns, channel.doubtful, channel.pings),
+              std::tuple(400, 7, 5, 3));
+  }
 }
 
 class Thinning : public testing::Test {
