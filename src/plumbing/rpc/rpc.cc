@@ -26,6 +26,7 @@ constexpr int kFirstReconnectMs = 100;
 constexpr int kSlowestReconnectMs = 250;
 // Fixed, because gRPC's own tuning of the window answers most messages with a ping.
 constexpr int kStreamWindowBytes = 4 << 20;
+constexpr int kFrameBytes = 1 << 20;
 
 // While every call fails at once, a process that only makes calls has no thread that moves a reconnection on,
 // but for gRPC's backup poller. At its default of 5 s each handshake would time out. gRPC reads this at its
@@ -64,6 +65,8 @@ RpcServer::RpcServer(const std::string& listen, const Credentials& credentials,
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kFrameBytes);
+  builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
   for (grpc::Service* service : services) builder.RegisterService(service);
   builder.RegisterService(notice_board_.get());
   if (customize) customize(builder);
@@ -138,6 +141,8 @@ grpc::ChannelArguments ArgumentsFor(Micros patience) {
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, patience_ms);
   arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kFrameBytes);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   return arguments;
 }
 

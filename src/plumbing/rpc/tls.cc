@@ -1,5 +1,6 @@
 #include "plumbing/rpc/tls.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 #include <grpcpp/impl/grpc_library.h>
 
@@ -68,7 +69,7 @@ class ServerCheck final : public tls::ExternalCertificateVerifier {
 
 struct Seen {
   absl::Mutex mutex;
-  std::map<std::string, std::optional<Holder>, std::less<>> holders ABSL_GUARDED_BY(mutex);  // by certificate
+  absl::flat_hash_map<std::string, std::optional<Holder>> holders ABSL_GUARDED_BY(mutex);  // by certificate
 };
 
 Seen& TheSeen() {
@@ -82,12 +83,13 @@ std::optional<Holder> CachedHolderOf(std::string_view certificate) {
   Seen& seen = TheSeen();
   {
     const absl::ReaderMutexLock lock(&seen.mutex);
-    if (const auto found = seen.holders.find(certificate); found != seen.holders.end()) return found->second;
+    const auto found = seen.holders.find(absl::string_view(certificate.data(), certificate.size()));
+    if (found != seen.holders.end()) return found->second;
   }
   std::optional<Holder> holder = HolderOf(certificate);
   const absl::MutexLock lock(&seen.mutex);
   if (seen.holders.size() == kMostCached) seen.holders.clear();
-  seen.holders.emplace(certificate, holder);
+  seen.holders.emplace(std::string(certificate), holder);
   return holder;
 }
 

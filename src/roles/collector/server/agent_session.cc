@@ -5,6 +5,7 @@
 
 #include "clients/collector/uplink.h"
 #include "plumbing/rpc/rpc.h"
+#include "plumbing/rpc/server_standing.h"
 
 namespace ripplemap {
 namespace {
@@ -31,14 +32,13 @@ Batches CheckMessage(pb::AgentMessage& message, const std::string& host) {
 }  // namespace
 
 AgentSession::AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents,
-                           SpanLedger& ledger)
-    : loop_(loop), ingest_(ingest), plans_(plans), agents_(agents), ledger_(ledger) {}
+                           SpanLedger& ledger, Owing& owing)
+    : loop_(loop), ingest_(ingest), plans_(plans), agents_(agents), ledger_(ledger), owing_(owing) {}
 
 void AgentSession::Start(const SiteBadge& badge) {
-  Identity caller;
-  if (grpc::Status status = Authorize(context_, {Role::kAgent}, &caller); !status.ok()) return End(status);
+  if (grpc::Status status = Authorize(context_, {Role::kAgent}); !status.ok()) return End(status);
   if (grpc::Status status = badge.Check(context_); !status.ok()) return End(status);
-  host_ = caller.name;
+  holder_ = CallerOf(context_).value();
   Read();
 }
 
@@ -59,12 +59,12 @@ void AgentSession::ReadIfRoom() {
 }
 
 grpc::Status AgentSession::OnMessage() try {
-  if (grpc::Status status = Authorize(context_, {Role::kAgent}); !status.ok()) return status;
+  if (grpc::Status status = CheckUnrevoked(holder_); !status.ok()) return status;
   const uint64_t serial = incoming_.serial();
   if (serial != ++received_) throw Error("message {} came where {} was due", serial, received_);
   if (pending_.size() == Uplink::kWindow) throw Error("over {} messages are unacknowledged", Uplink::kWindow);
   const Batches batches = CheckMessage(incoming_, host_);
-  agents_.Note(host_, incoming_.has_health() ? &incoming_.health() : nullptr, batches);
+  agents_.Note(host_, incoming_.has_health() ? incoming_.mutable_health() : nullptr, batches);
   if (serial == 1 && incoming_.has_had_leader()) agents_.NoteLed(host_, incoming_.first_fence());
   if (serial == 1)
     ledger_.NoteAcknowledged(host_, incoming_.first_acknowledged_span(), incoming_.end_acknowledged_span());
@@ -77,6 +77,7 @@ grpc::Status AgentSession::OnMessage() try {
     if (const auto self = weak.lock()) self->OnWritten(serial, error);
   };
   ingest_.Write(batches, done, incoming_.left());
+  if (!pending_.empty()) owing_.insert(this);
   return grpc::Status::OK;
 } catch (const Error& error) {
   return {grpc::INVALID_ARGUMENT, error.what()};
@@ -92,6 +93,7 @@ void AgentSession::OnWritten(uint64_t serial, const std::string& error) {
     agents_.NoteAcknowledgement();
     if (pending_.front().agent_hears) agents_.NoteServed(host_);
   }
+  if (pending_.empty()) owing_.erase(this);
   if (paused_) ReadIfRoom();
   Update();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <functional>
 #include <memory>
@@ -8,6 +10,7 @@
 
 #include "clients/collector/event_loop.h"
 #include "clients/collector/site_badge.h"
+#include "plumbing/pki/identity.h"
 #include "proto/collector.grpc.pb.h"
 #include "roles/collector/server/agent_table.h"
 #include "roles/collector/server/ingest.h"
@@ -20,8 +23,12 @@ namespace ripplemap {
 // thread.
 class AgentSession : public std::enable_shared_from_this<AgentSession> {
  public:
+  // The sessions that owe their agents an answer.
+  using Owing = absl::flat_hash_set<AgentSession*>;
+
   AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents,
-               SpanLedger& ledger);
+               SpanLedger& ledger, Owing& owing);
+  ~AgentSession() { owing_.erase(this); }
 
   // For accepting the call, before Start.
   grpc::ServerContext* context() { return &context_; }
@@ -30,7 +37,7 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   void Start(const SiteBadge& badge);
   // Tells the agent what is new, if anything is: an acknowledgement, or a changed or withdrawn plan.
   void Update();
-  // Call it often. While the agent waits, this lets it tell a slow disk from a dead machine.
+  // Call it often while the session is owing. This lets the agent tell a slow disk from a dead machine.
   void ShowLife(Micros now);
 
  private:
@@ -54,10 +61,12 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   const PlanBoard& plans_;
   AgentTable& agents_;
   SpanLedger& ledger_;
+  Owing& owing_;
   grpc::ServerContext context_;
   grpc::ServerAsyncReaderWriter<pb::CollectorMessage, pb::AgentMessage> stream_{&context_};
   pb::AgentMessage incoming_;
-  std::string host_;
+  Holder holder_;
+  const std::string& host_ = holder_.identity.name;
   std::deque<Pending> pending_;
   uint64_t received_ = 0;
   uint64_t acknowledged_ = 0;

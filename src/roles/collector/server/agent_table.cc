@@ -14,13 +14,13 @@ constexpr size_t kMaxOpenSpans = 16;
 
 }  // namespace
 
-void AgentTable::Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches) {
+void AgentTable::Note(const std::string& host, pb::AgentHealth* health, const Batches& batches) {
   const std::scoped_lock lock(mutex_);
   Agent& agent = agents_[host];
   agent.heard_at = clock_.Steady();
   if (health != nullptr) {
-    *agent.state.mutable_health() = *health;
     overruns_.Note(host, *health);
+    agent.state.mutable_health()->Swap(health);
   }
   for (const CheckedBatch& batch : *batches) Count(batch.summary, agent);
 }

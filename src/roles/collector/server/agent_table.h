@@ -20,8 +20,8 @@ class AgentTable {
  public:
   AgentTable(const Clock& clock, OverrunLog& overruns) : clock_(clock), overruns_(overruns) {}
 
-  // `health` is null if the message had none.
-  void Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches);
+  // `health` is null if the message had none. Its content is taken.
+  void Note(const std::string& host, pb::AgentHealth* health, const Batches& batches);
   void NoteLed(const std::string& host, uint64_t first_fence);
   void NoteAcknowledgement() { acknowledged_at_.store(clock_.Steady(), std::memory_order_relaxed); }
   // For an acknowledgement on a stream on which the agent has heard an earlier one.

@@ -1,5 +1,7 @@
 #include "roles/collector/server/collector.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -15,6 +17,8 @@ namespace {
 constexpr size_t kPaddingBytes = 9000;  // fills a jumbo frame
 // With gRPC's two, most of the reads that detectors make at once would each start and end a thread.
 constexpr int kIdleThreads = 48;
+// Batches pass through in bursts, and memory that went back to the system in between costs a fault a page.
+constexpr int kKeptFreeBytes = 32 << 20;
 
 const CollectorSet& CheckPeers(const CollectorSet& peers) {
   if (peers.empty()) throw Error("collectors: a site needs at least two, as each record is stored twice");
@@ -152,7 +156,8 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.set_epoch(store_.epoch());
   state.set_unsound(!store_.sound());
   state.set_retention_us(retention_);
-  if (request.with_ledger()) *state.mutable_ledger() = ledger_.Whole();
+  if (request.with_ledger() || request.ledger_from_span() > 0)
+    *state.mutable_ledger() = ledger_.Whole(request.with_ledger() ? 0 : request.ledger_from_span());
   state.set_refusal(writes_->DiskRefusal());
   if (state.refusal().empty() && state.unsound()) state.set_refusal(kDiskStalled);
   state.set_alone(state.refusal().empty() && view_.Alone());
@@ -164,12 +169,7 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.mutable_sharers()->set_refilling(sharers_.refilling());
   state.mutable_sharers()->set_generation(sharers_.generation());
   restorer_.Describe(state);
-  const std::map<SegmentId, uint64_t> segments = store_.Segments();
-  for (const auto& [segment, bytes] : segments) {
-    if (segment == segments.begin()->first) state.set_first_span(FirstSpanOf(segment));
-    state.set_end_span(FirstSpanOf(segment + 1));
-    state.set_stored_bytes(state.stored_bytes() + bytes);
-  }
+  store_.Describe(state);
   ledger_.Describe(state);
   state.set_stored_records(store_.counters().records);
   state.set_duplicate_batches(store_.counters().duplicates);
@@ -218,6 +218,7 @@ void Collector::PublishMetrics() {
 }
 
 void RunCollector(const Node& node) {
+  mallopt(M_TRIM_THRESHOLD, kKeptFreeBytes);
   const Collector::Options options = OptionsFrom(node);
   const auto folder = std::filesystem::path(node.config.data_dir()) / "flows";
   const std::unique_ptr<Disk> disk = OpenSiteFolder(folder, node.config.site(), options.peers);

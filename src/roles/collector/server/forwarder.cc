@@ -1,6 +1,9 @@
 #include "roles/collector/server/forwarder.h"
 
+#include <google/protobuf/wire_format_lite.h>
+
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "plumbing/base/clock.h"
@@ -22,13 +25,28 @@ constexpr Micros kHeartbeatTimeout = 10 * kSecond;
 constexpr Micros kCallTimeout = 2 * kMinute;
 constexpr size_t kCallBytes = 8 << 20;
 
+// Adds the batches to the slices of a StoreRequest, which share their bytes.
+void AddToRequest(const Batches& batches, std::vector<grpc::Slice>& slices) {
+  using Wire = google::protobuf::internal::WireFormatLite;
+  for (const CheckedBatch& batch : *batches) {
+    std::array<uint8_t, 2 * sizeof(uint64_t)> label{};
+    const uint8_t* end = Wire::WriteUInt32NoTagToArray(
+        batch.bytes.size(), Wire::WriteTagToArray(pb::StoreRequest::kBatchesFieldNumber,
+                                                  Wire::WIRETYPE_LENGTH_DELIMITED, label.data()));
+    slices.emplace_back(label.data(), end - label.data());
+    slices.emplace_back(
+        const_cast<char*>(batch.bytes.data()), batch.bytes.size(),
+        [](void* owner) { delete static_cast<Batches*>(owner); }, new Batches(batches));
+  }
+}
+
 }  // namespace
 
 Forwarder::Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, uint64_t own_disk)
     : loop_(loop), links_(std::move(peers)), view_(view), own_disk_(own_disk), peers_(links_.size()) {
   for (size_t i = 0; i < links_.size(); ++i) {
     peers_[i].name = links_[i].name;
-    peers_[i].stub = pb::Collector::NewStub(links_[i].channel);
+    peers_[i].stub.emplace(links_[i].channel);
   }
 }
 
@@ -136,16 +154,17 @@ void Forwarder::Pump(Peer& peer, Lane& lane) {
 }
 
 void Forwarder::Start(Peer& peer, Lane& lane, Jobs jobs) {
-  pb::StoreRequest request;
-  for (const std::shared_ptr<Job>& job : jobs) {
-    for (const CheckedBatch& batch : *job->batches) request.add_batches(batch.bytes);
-  }
+  static const std::string kMethod = fmt::format("/{}/Store", pb::Collector::service_full_name());
+  std::vector<grpc::Slice> slices;
+  for (const std::shared_ptr<Job>& job : jobs) AddToRequest(job->batches, slices);
+  const grpc::ByteBuffer request(slices.data(), slices.size());
   const auto call = lane.calls.insert(
       lane.calls.end(), {.context = Within(&lane == &peer.batches ? kCallTimeout : kHeartbeatTimeout),
                          .started_at = SystemClock().Steady(),
                          .jobs = std::move(jobs)});
   links_.front().badge.Show(*call->context);
-  call->reader = peer.stub->AsyncStore(call->context.get(), request, loop_.queue());
+  call->reader = peer.stub->PrepareUnaryCall(call->context.get(), kMethod, request, loop_.queue());
+  call->reader->StartCall();
   call->reader->Finish(&call->reply, &call->status,
                        loop_.Tag([this, &peer, &lane, call](bool) { OnReply(peer, lane, call); }));
 }

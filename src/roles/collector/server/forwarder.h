@@ -1,5 +1,7 @@
 #pragma once
 
+#include <grpcpp/generic/generic_stub.h>
+
 #include <deque>
 #include <list>
 #include <memory>
@@ -66,7 +68,7 @@ class Forwarder {
 
   struct Peer {
     std::string name;
-    std::unique_ptr<pb::Collector::Stub> stub;
+    std::optional<grpc::TemplatedGenericStub<grpc::ByteBuffer, pb::StoreReply>> stub;
     Lane batches;
     Lane heartbeats;  // empty calls, which wait for no disk
     Micros last_took = 0;

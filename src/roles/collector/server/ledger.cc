@@ -57,13 +57,13 @@ void SpanLedger::Learn(const pb::LedgerFile& peer) {
   for (const auto& [span, count] : peer.site_batches()) Raise(span, count);
 }
 
-pb::LedgerFile SpanLedger::Whole() const {
+pb::LedgerFile SpanLedger::Whole(SpanId first) const {
   pb::LedgerFile file;
   file.set_format(kFormat);
   const std::scoped_lock lock(mutex_);
   file.set_first_kept_span(first_kept_);
   file.set_doubted_end_span(doubted_end_);
-  file.mutable_site_batches()->insert(batches_.begin(), batches_.end());
+  file.mutable_site_batches()->insert(batches_.lower_bound(first), batches_.end());
   return file;
 }
 

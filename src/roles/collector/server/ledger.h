@@ -23,9 +23,10 @@ class SpanLedger {
   // The host's agent says that each span from `first` to `end` - 1 has a batch that was acknowledged. That
   // tells of a loss even when every collector has lost its disk.
   void NoteAcknowledged(const std::string& host, SpanId first, SpanId end);
-  // Takes in a peer's whole ledger, which also covers the minutes that this collector missed.
+  // Takes in a peer's ledger, which also covers the spans that this collector did not count.
   void Learn(const pb::LedgerFile& peer);
-  pb::LedgerFile Whole() const;
+  // With the counts from that span on.
+  pb::LedgerFile Whole(SpanId first = 0) const;
   // The site need not keep the spans before this one. Call it before deleting any. It never goes back, so a
   // longer retention vouches for nothing that a shorter one let go. But one that is still to come, by the
   // site's `agreed_time` and this collector's clock, is from clocks that were ahead, and is dropped.

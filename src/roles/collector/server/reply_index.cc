@@ -10,7 +10,9 @@ namespace ripplemap {
 namespace {
 
 // Detectors ask for the newest span at about the same time, and one that is behind asks for each only once.
-constexpr size_t kKeptSpans = 3;
+constexpr size_t kKeptSpans = 4;
+// Of older spans every piece is sent, as if none were a copy.
+constexpr size_t kSpansOfCopies = 12;
 
 bool IsWhole(const pb::Piece& piece) {
   const auto count = static_cast<uint32_t>(piece.batches_size());
@@ -20,9 +22,9 @@ bool IsWhole(const pb::Piece& piece) {
 
 }  // namespace
 
-std::shared_ptr<ReplyIndex::Span> ReplyIndex::Acquire(SpanId id) {
+std::shared_ptr<ReplyIndex::Span> ReplyIndex::Acquire(Key key) {
   const std::scoped_lock lock(mutex_);
-  std::shared_ptr<Span>& span = spans_[id];
+  std::shared_ptr<Span>& span = spans_[key];
   if (!span) span = std::make_shared<Span>();
   span->last_used = ++uses_;
   if (spans_.size() > kKeptSpans) {
@@ -30,6 +32,19 @@ std::shared_ptr<ReplyIndex::Span> ReplyIndex::Acquire(SpanId id) {
         std::ranges::min_element(spans_, {}, [](const auto& entry) { return entry.second->last_used; }));
   }
   return span;
+}
+
+void ReplyIndex::NoteCopy(const BatchHeader& header) {
+  if (!header.seal) return;
+  const std::scoped_lock lock(mutex_);
+  copies_[header.piece.span].emplace(header.piece.host, header.piece.boot);
+  if (copies_.size() > kSpansOfCopies) copies_.erase(copies_.begin());
+}
+
+bool ReplyIndex::IsCopy(const PieceId& id) {
+  const std::scoped_lock lock(mutex_);
+  const auto span = copies_.find(id.span);
+  return span != copies_.end() && span->second.contains(std::pair(id.host, id.boot));
 }
 
 void ReplyIndex::Add(const pb::Piece& listed, Span& span) {
@@ -57,7 +72,8 @@ void ReplyIndex::Add(const pb::Piece& listed, Span& span) {
 }
 
 // The span's pieces are listed again only while some seal is not accounted for.
-void ReplyIndex::CatchUp(SpanId id, Span& span) {
+void ReplyIndex::CatchUp(Key key, Span& span) {
+  const auto [id, without_copies] = key;
   pb::ListRequest list;
   list.set_first_span(id);
   list.set_end_span(id + 1);
@@ -67,8 +83,10 @@ void ReplyIndex::CatchUp(SpanId id, Span& span) {
   const pb::Inventory inventory = store_.List(list);
   span.seals_indexed = 0;
   for (const pb::Piece& piece : inventory.pieces()) {
-    if (piece.has_replies() && IsWhole(piece)) Add(piece, span);
-    const bool indexed = !piece.has_replies() || span.pieces.contains({id, piece.host(), piece.boot()});
+    const PieceId name = {id, piece.host(), piece.boot()};
+    const bool wanted = piece.has_replies() && !(without_copies && IsCopy(name));
+    if (wanted && IsWhole(piece)) Add(piece, span);
+    const bool indexed = !wanted || span.pieces.contains(name);
     if (piece.lossy() || (IsWhole(piece) && indexed)) ++span.seals_indexed;
   }
 }
@@ -77,14 +95,15 @@ pb::ReplyTrials ReplyIndex::Find(const pb::ReplyTrialsRequest& request) {
   if (request.span() < 0 || request.span() >= kMaxSpan || request.addresses().size() % sizeof(Address) != 0) {
     throw Error("a request for reply trials is malformed");
   }
-  const std::shared_ptr<Span> span = Acquire(request.span());
+  const Key key(request.span(), request.without_copies());
+  const std::shared_ptr<Span> span = Acquire(key);
   const std::scoped_lock lock(span->mutex);
-  CatchUp(request.span(), *span);
+  CatchUp(key, *span);
 
   pb::ReplyTrials reply;
   absl::flat_hash_map<const Piece*, pb::ReplyTrials::Server*> servers;
-  const auto add = [&](const auto& index, const auto& key) {
-    const auto found = index.find(key);
+  const auto add = [&](const auto& index, const auto& client) {
+    const auto found = index.find(client);
     if (found == index.end()) return;
     for (const Entry& entry : found->second) {
       pb::ReplyTrials::Server*& server = servers[entry.piece];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <map>
@@ -25,6 +26,9 @@ class ReplyIndex {
   // `store` must outlive it.
   explicit ReplyIndex(BatchStore& store) : store_(store) {}
 
+  // For each batch that a peer sends as a second copy, before it is stored.
+  void NoteCopy(const BatchHeader& header);
+
   // Throws Error if the request is malformed, or the store can't be listed.
   pb::ReplyTrials Find(const pb::ReplyTrialsRequest& request);
 
@@ -47,13 +51,17 @@ class ReplyIndex {
     uint64_t last_used = 0;
   };
 
-  std::shared_ptr<Span> Acquire(SpanId id);
-  void CatchUp(SpanId id, Span& span);
+  using Key = std::pair<SpanId, bool>;  // and whether copies are left out
+
+  std::shared_ptr<Span> Acquire(Key key);
+  bool IsCopy(const PieceId& id);
+  void CatchUp(Key key, Span& span);
   void Add(const pb::Piece& listed, Span& span);
 
   BatchStore& store_;
   std::mutex mutex_;
-  std::map<SpanId, std::shared_ptr<Span>> spans_;
+  std::map<Key, std::shared_ptr<Span>> spans_;
+  std::map<SpanId, absl::flat_hash_set<std::pair<std::string, uint64_t>>> copies_;  // their hosts and boots
   uint64_t uses_ = 0;
 };
 

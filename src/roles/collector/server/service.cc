@@ -9,7 +9,8 @@
 namespace ripplemap {
 namespace {
 
-constexpr size_t kReplyBytes = 1 << 20;
+// A reply is read, checked, copied and encrypted in turn, so it should stay in the core's cache.
+constexpr size_t kReplyBytes = 256 << 10;
 
 using Roles = std::initializer_list<Role>;
 constexpr Roles kRecordReaders = {Role::kCollector, Role::kDetector, Role::kOperator};

@@ -34,6 +34,7 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
   // As Authorize, and the caller must mean this collector's site.
   grpc::Status Admit(const grpc::ServerContext& context, std::initializer_list<Role> roles) const;
   const SiteBadge& badge() const { return badge_; }
+  ReplyIndex& replies() { return replies_; }
 
   grpc::Status GetState(grpc::ServerContext* context, const pb::StateRequest* request,
                         pb::CollectorState* reply) override;

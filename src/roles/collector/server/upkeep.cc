@@ -23,15 +23,14 @@ constexpr SpanId kNewSpans = 3;
 // Agents and second copies leave a failed collector without waiting for that.
 constexpr size_t kPeersPerPeriod = 2;
 constexpr size_t kMostPeriodsPerLook = 10;
-constexpr size_t kMostPeriodsPerCount = 4;  // which stays within kNewSpans
-constexpr Micros kTrimPeriod = 10 * kSecond;
+constexpr Micros kTrimPeriod = kMinute;
 constexpr Micros kScrubPeriod = kHour;
 constexpr size_t kScrubBytesPerSecond = 64 * kMebibyte;
 
 }  // namespace
 
 Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>& report)
-    : parts_(parts), retention_(retention), counts_(parts.store.disk_id() / 2) {
+    : parts_(parts), retention_(retention) {
   tasks_.emplace_back(kWatchPeriod, [this, report](const std::stop_token&) {
     WatchPeers();
     WatchDisk();
@@ -71,12 +70,18 @@ void Upkeep::WatchPeers() {
   request.mutable_caller()->set_name(parts_.view.own_name());
   request.mutable_caller()->set_epoch(epoch);
   request.set_with_ledger(with_ledger);
+  request.set_ledger_from_span(SpanOf(parts_.clock.Now()) - kNewSpans - 1);
   std::vector<CollectorStatus> statuses = parts_.peers.Collectors(request);
   const bool calm = std::ranges::all_of(statuses, [](const CollectorStatus& peer) {
     return peer.state.caught_up() && peer.state.settled() && peer.state.refusal().empty();
   });
-  periods_ = calm ? std::max<size_t>(statuses.size() / kPeersPerPeriod, 1) : 1;
-  looks_to_skip_ = std::min<size_t>(periods_, kMostPeriodsPerLook) - 1;
+  looks_to_skip_ =
+      calm ? std::clamp<size_t>(statuses.size() / kPeersPerPeriod, 1, kMostPeriodsPerLook) - 1 : 0;
+  const auto answers = [](const CollectorStatus& peer) { return peer.error.empty(); };
+  collectors_ = 1 + std::ranges::count_if(statuses, answers);
+  turn_ = std::ranges::count_if(statuses, [&](const CollectorStatus& peer) {
+    return answers(peer) && peer.name < parts_.view.own_name();
+  });
   for (CollectorStatus& peer : statuses) {
     parts_.ledger.Learn(peer.state.ledger());
     parts_.ledger.NoteDoubt(peer.state.doubted_end_span());
@@ -123,15 +128,19 @@ void Upkeep::Thin(const std::stop_token& stop) try {
     LogWarning("old records can't be thinned yet, and take more room", {{"cause", error.what()}});
 }
 
-// The restorer counts the rest, once their minute has stopped growing.
+// Counting takes a listing of the whole site, so the collectors take turns, and learn the counts from each
+// other's states. The restorer counts the rest, once their minute has stopped growing.
 void Upkeep::CountNewBatches() {
-  if (counts_++ % std::min<size_t>(periods_, kMostPeriodsPerCount) != 0) return;
+  const Micros now = parts_.clock.Now();
+  const int64_t round = (now / kLedgerPeriod - turn_) / collectors_;
   pb::ListRequest request;
-  request.set_end_span(SpanOf(parts_.clock.Now()) + 1);
+  request.set_end_span(SpanOf(now) + 1);
   request.set_first_span(request.end_span() - kNewSpans);
   try {
-    parts_.ledger.Count(parts_.store.List(request),
-                        parts_.peers.List(request.first_span(), request.end_span()));
+    if (std::exchange(counted_round_, round) != round) {
+      parts_.ledger.Count(parts_.store.List(request),
+                          parts_.peers.List(request.first_span(), request.end_span()));
+    }
     parts_.ledger.Save();
   } catch (const Error& error) {
     LogDebug("the ledger is out of date", {{"cause", error.what()}});  // the node's health names the cause

@@ -48,9 +48,10 @@ class Upkeep {
 
   const Parts parts_;
   const Micros retention_;
-  std::atomic<size_t> periods_ = 1;  // that a round of all the peers should take
-  uint64_t counts_;                  // from a random start, so that the collectors take turns
-  uint64_t looks_ = 0;               // these six are the watching thread's
+  std::atomic<int64_t> collectors_ = 1;  // that answer, with this one
+  std::atomic<int64_t> turn_ = 0;        // this one's place among their names
+  int64_t counted_round_ = 0;
+  uint64_t looks_ = 0;  // these six are the watching thread's
   size_t looks_to_skip_ = 0;
   bool double_loss_noted_ = false;
   uint64_t upkeep_steps_ = 0;

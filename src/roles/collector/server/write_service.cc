@@ -45,9 +45,7 @@ void WriteService::Start() {
     ingest_.Tick();
     const Micros now = SystemClock().Steady();
     ShowCrowding(now);
-    for (const std::weak_ptr<AgentSession>& weak : sessions_) {
-      if (const auto session = weak.lock()) session->ShowLife(now);
-    }
+    for (AgentSession* session : owing_) session->ShowLife(now);
     return true;
   });
 }
@@ -86,7 +84,7 @@ void WriteService::RelayPlans() {
 
 void WriteService::AcceptReport() {
   const auto session =
-      std::make_shared<AgentSession>(*loop_, ingest_, parts_.plans, parts_.agents, parts_.ledger);
+      std::make_shared<AgentSession>(*loop_, ingest_, parts_.plans, parts_.agents, parts_.ledger, owing_);
   const auto on_call = [this, session](bool ok) {
     if (!ok || !accepting_) return;
     AcceptReport();
@@ -130,7 +128,11 @@ void WriteService::Serve(const std::shared_ptr<StoreCall>& call) {
   std::optional<Micros> kept_until;
   if (call->request.has_kept_until()) kept_until = std::min(call->request.kept_until(), SpanStart(kMaxSpan));
   try {
-    committer_->Submit(CheckAll(*call->request.mutable_batches()), done, kept_until);
+    const Batches batches = CheckAll(*call->request.mutable_batches());
+    for (const CheckedBatch& batch : *batches) {
+      if (!kept_until) parts_.service.replies().NoteCopy(batch.summary.header);
+    }
+    committer_->Submit(batches, done, kept_until);
   } catch (const Error& error) {
     finish({grpc::INVALID_ARGUMENT, error.what()});
   }

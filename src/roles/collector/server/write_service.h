@@ -54,6 +54,7 @@ class WriteService {
   void Serve(const std::shared_ptr<StoreCall>& call);
 
   const Parts parts_;
+  AgentSession::Owing owing_;  // it outlives the sessions, which the loop's handlers hold
   grpc::ServerCompletionQueue* queue_ = nullptr;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Committer> committer_;

@@ -409,6 +409,14 @@ std::map<SegmentId, uint64_t> BatchStore::Segments() const {
   return sizes_;
 }
 
+void BatchStore::Describe(pb::CollectorState& state) const {
+  const std::scoped_lock lock(mutex_);
+  if (sizes_.empty()) return;
+  state.set_first_span(FirstSpanOf(sizes_.begin()->first));
+  state.set_end_span(FirstSpanOf(sizes_.rbegin()->first + 1));
+  for (const auto& [id, size] : sizes_) state.set_stored_bytes(state.stored_bytes() + size);
+}
+
 size_t BatchStore::open_segments() const {
   const std::scoped_lock lock(mutex_);
   return open_.size();

@@ -82,6 +82,8 @@ class BatchStore {
 
   // The size of each segment's log.
   std::map<SegmentId, uint64_t> Segments() const;
+  // Fills in the bounds on the spans, and `stored_bytes`.
+  void Describe(pb::CollectorState& state) const;
   size_t open_segments() const;
   uint64_t disk_id() const { return disk_id_; }
   // Changes whenever the store may have lost batches that it once listed, or has found some again.
