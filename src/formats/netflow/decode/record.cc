@@ -198,9 +198,9 @@ bool IsUsual(const Layout& layout, const Options& options) {
 // As AppendFlow, without its branches. It stops before a record that has a zero for an address, a time, its
 // packets or its TCP flags.
 void ReadUsualFlows(Cursor& set, Layout& layout, const Options& options, std::vector<Flow>& flows) {
-  const Flow blank = {.template_id = static_cast<uint16_t>(layout.definition().id()),
-                      .sampling = options.presumed_sampling,
-                      .unit = kMillisecond};
+  // A constant, or g++ builds it anew on the stack for each record, and copying that stalls the processor.
+  static constexpr Flow kBlank = {.unit = kMillisecond};
+  const auto template_id = static_cast<uint16_t>(layout.definition().id());
   for (Cursor rest = set; const std::optional<Record> record = layout.Next(rest); set = rest) {
     const auto number = [&](Slot slot, size_t length) { return ReadNumber(record->Bytes(slot), length); };
     const uint32_t source = number(kSource4, 4);
@@ -214,7 +214,9 @@ void ReadUsualFlows(Cursor& set, Layout& layout, const Options& options, std::ve
         (flags == 0 && protocol == IPPROTO_TCP) || (packets == 0 && record->Has(kPackets, kOctets)))
         [[unlikely]]
       return;
-    Flow& flow = flows.emplace_back(blank);
+    Flow& flow = flows.emplace_back(kBlank);
+    flow.template_id = template_id;
+    flow.sampling = options.presumed_sampling;
     flow.source = Address::FromV4(source);
     flow.real_destination = flow.destination = Address::FromV4(destination);
     flow.source_port = number(kSourcePort, 2);

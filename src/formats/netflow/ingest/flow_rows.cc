@@ -82,7 +82,14 @@ class Reader {
   }
   template <typename... Values>
   void Raw(Values&... values) {
-    (Check(in_.ReadRaw(&values, sizeof values)), ...);
+    constexpr int kBytes = (sizeof values + ...);
+    const void* start = nullptr;
+    int left = 0;
+    in_.GetDirectBufferPointerInline(&start, &left);
+    Check(left >= kBytes);
+    const auto* at = static_cast<const char*>(start);
+    ((std::memcpy(&values, at, sizeof values), at += sizeof values), ...);
+    in_.Skip(kBytes);
   }
   FlowRowsHead Head() {
     if (Number() != kFormat) throw Error("stored flows have an unknown format");
@@ -189,7 +196,14 @@ void ReadEnds(Reader& in, const Form& form, const Flow& last, Flow& flow) {
   if (flow.end) out.Step(start, *flow.end, form.in_milliseconds);
   used_ = out.at - first;
   ++flows_;
-  last_ = {exporter, arrived, start, flow.source, flow.destination, flow.source_port, flow.destination_port};
+  // One by one, since g++ builds a whole one in pieces on the stack, and copying that stalls the processor.
+  last_.exporter = exporter;
+  last_.arrived = arrived;
+  last_.start = start;
+  last_.source = flow.source;
+  last_.destination = flow.destination;
+  last_.source_port = flow.source_port;
+  last_.destination_port = flow.destination_port;
 }
 
 std::string FlowRowWriter::Take(SpanId due) {
