@@ -24,7 +24,8 @@ namespace {
 constexpr int kNeverMs = std::numeric_limits<int>::max() - 1;
 constexpr int kFirstReconnectMs = 100;
 constexpr int kSlowestReconnectMs = 250;
-// Fixed, because gRPC's own tuning of the window answers most messages with a ping.
+// gRPC's own tuning of the windows answers many messages with a ping, so only readers of records have it.
+// Without it a connection's window stays at 64 KiB, and a longer message waits for one round trip a MiB.
 constexpr int kStreamWindowBytes = 4 << 20;
 constexpr int kFrameBytes = 1 << 20;
 
@@ -32,6 +33,9 @@ constexpr int kFrameBytes = 1 << 20;
 // but for gRPC's backup poller. At its default of 5 s each handshake would time out. gRPC reads this at its
 // start.
 [[maybe_unused]] const int kBackupPollSet = setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "100", 1);
+// Otherwise gRPC 1.51 sends a packet of its own to widen the window for every message that is awaited, which
+// doubles the packets of a heartbeat.
+[[maybe_unused]] const int kFlowControlSet = setenv("GRPC_EXPERIMENTS", "flow_control_fixes", 1);
 
 void PrepareGrpc() {
   // Debian builds Abseil with its deadlock detector on, which makes every lock in gRPC take a global one.
@@ -124,7 +128,7 @@ std::optional<Holder> CallerOf(const grpc::ServerContextBase& context) {
 
 namespace {
 
-grpc::ChannelArguments ArgumentsFor(Micros patience) {
+grpc::ChannelArguments ArgumentsFor(Micros patience, bool tunes_windows = false) {
   const int patience_ms = static_cast<int>(patience / kMillisecond);
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
@@ -139,7 +143,7 @@ grpc::ChannelArguments ArgumentsFor(Micros patience) {
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kSlowestReconnectMs);
   // Despite its name, this is the time limit of one attempt.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, patience_ms);
-  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, tunes_windows ? 1 : 0);
   arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kFrameBytes);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
@@ -151,7 +155,9 @@ grpc::ChannelArguments ArgumentsFor(Micros patience) {
 std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& server,
                                     const Credentials& credentials, Micros patience) {
   PrepareGrpc();
-  grpc::ChannelArguments arguments = ArgumentsFor(patience);
+  const bool may_read = server.role == Role::kCollector && !credentials.certificate.empty();
+  const std::optional<Holder> own = may_read ? CachedHolderOf(credentials.certificate) : std::nullopt;
+  grpc::ChannelArguments arguments = ArgumentsFor(patience, own && own->identity.role != Role::kAgent);
   if (!server.name.empty()) arguments.SetSslTargetNameOverride(server.ServerName());
   const auto standing = std::make_shared<ServerStanding>();
   std::vector<std::unique_ptr<grpc::experimental::ClientInterceptorFactoryInterface>> guards;

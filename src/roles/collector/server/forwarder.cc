@@ -12,7 +12,9 @@
 namespace ripplemap {
 namespace {
 
-// A call this old waits for a slow disk or a dead peer. The next one starts, and a heartbeat tells which.
+// The next call waits this long for the last, so that a peer nearby gets its batches in groups.
+constexpr Micros kOverlapAfter = 5 * kMillisecond;
+// A call this old waits for a slow disk or a dead peer, and a heartbeat tells which.
 constexpr Micros kLateAfter = 50 * kMillisecond;
 constexpr size_t kMostCalls = 8;
 constexpr int kSureSign = 10;
@@ -137,11 +139,13 @@ void Forwarder::Hedge(const Peer& peer, Lane& lane) {
 }
 
 void Forwarder::Pump(Peer& peer, Lane& lane) {
-  // Overlapping calls hide a wait for the peer's disk, but only add to a shortage of CPU.
+  // Overlapping calls hide a wait for the network or the peer's disk, but only add to a shortage of CPU.
   const bool has_cpu = kSureSign * slowest_heartbeat_ <= kSlowAfter;
+  const bool is_prompt = &lane == &peer.batches && lane.calls.size() < kMostCalls / 2;
+  const Micros pause = is_prompt ? kOverlapAfter : kLateAfter;
   const bool may_start =
       lane.calls.empty() || (has_cpu && !peer.slow && lane.calls.size() < kMostCalls &&
-                             SystemClock().Steady() - lane.calls.back().started_at > kLateAfter);
+                             SystemClock().Steady() - lane.calls.back().started_at > pause);
   if (stopped_ || !may_start) return;
   Jobs jobs;
   for (size_t bytes = 0; !lane.waiting.empty() && bytes < kCallBytes; lane.waiting.pop_front()) {

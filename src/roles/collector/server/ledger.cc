@@ -88,6 +88,9 @@ void SpanLedger::NoteAcknowledged(const std::string& host, SpanId first, SpanId 
   Acknowledged& spans = acknowledged_[host];
   if (!spans.counted && first > spans.first) CountAcknowledged();
   spans = {.first = first, .end = end, .counted = false};
+  if (end <= first_kept_) return;
+  first_acknowledged_ = std::min(first_acknowledged_, first);
+  end_acknowledged_ = std::max(end_acknowledged_, end);
 }
 
 void SpanLedger::CountHosts(SpanId first, SpanId end,
@@ -151,7 +154,7 @@ void SpanLedger::Describe(pb::CollectorState& state) const {
   const std::scoped_lock lock(mutex_);
   if (doubted_end_ > first_kept_) state.set_doubted_end_span(doubted_end_);
   if (!batches_.empty()) widen(batches_.begin()->first, batches_.rbegin()->first + 1);
-  for (const auto& [host, spans] : acknowledged_) widen(spans.first, spans.end);
+  widen(first_acknowledged_, end_acknowledged_);
 }
 
 }  // namespace ripplemap
