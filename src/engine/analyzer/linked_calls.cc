@@ -4,11 +4,13 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <bitset>
 #include <cmath>
 #include <tuple>
 
 #include "engine/core/insert_once.h"
 #include "engine/depends/way.h"
+#include "engine/span/sort_by_key.h"
 
 namespace ripplemap {
 namespace {
@@ -26,6 +28,8 @@ struct Place {
   const Channel* channel = nullptr;  // null if two messages have the name
   const Message* message = nullptr;
 };
+
+uint16_t BitOf(uint32_t name) { return name * 0x9e3779b1 >> 16; }
 
 // Adds the entry, or else spoils the one that has its key.
 template <typename Map>
@@ -47,9 +51,18 @@ class LinkedCalls::Join {
  public:
   Join(const Catalog& catalog, const HostSpan& span, const std::set<ServiceId>& sparing, LinkedCalls& host)
       : catalog_(catalog), span_(span), sparing_(sparing), host_(host) {
+    for (const CallTrace& row : span.traces) named_[BitOf(row.reply)] = named_[BitOf(row.answer)] = true;
+    const size_t rows = span.traces.size();
+    replies_.reserve(rows);
+    answers_.reserve(rows / 2);
+    by_answer_.reserve(rows / 2);
+    coins_.reserve(std::min(rows, span.reply_trials.size()));
+    judged_.reserve(rows);
+    steps_.reserve(rows);
     for (const Channel& channel : span.channels) Index(channel);
-    for (const ReplyTrial& trial : span.reply_trials)
-      AddUnique(coins_, {trial.service, trial.name}, trial.coin);
+    for (const ReplyTrial& trial : span.reply_trials) {
+      if (named_[BitOf(trial.name)]) AddUnique(coins_, {trial.service, trial.name}, trial.coin);
+    }
   }
 
   std::vector<Step> Run() && {
@@ -60,8 +73,8 @@ class LinkedCalls::Join {
     const auto request_of = [](const CallTrace* row) {
       return std::tuple(row->answered, row->owner, row->request, row->answer);
     };
-    std::ranges::stable_sort(rows, {},
-                             [&](const CallTrace* row) { return std::pair(request_of(row), row->called); });
+    SortByKey(rows, &CallTrace::answered,
+              [&](const CallTrace* row) { return std::pair(request_of(row), row->called); });
     std::vector<Rows> requests;
     for (auto first = rows.begin(), end = first; first != rows.end(); first = end) {
       while (end != rows.end() && request_of(*end) == request_of(*first)) ++end;
@@ -77,7 +90,10 @@ class LinkedCalls::Join {
       link.lately = (link.lately + counts.calls) * (1 - kWeightOfSpan);
       link.untried *= 1 - kWeightOfSpan;
     }
-    std::ranges::stable_sort(steps_, {}, &Step::reply);
+    const auto key = [](const Step& step) {
+      return static_cast<uint32_t>(step.reply.first) << 30 | step.reply.second >> 2;
+    };
+    SortByKey(steps_, key, &Step::reply);
     return std::move(steps_);
   }
 
@@ -115,8 +131,10 @@ class LinkedCalls::Join {
   void Index(const Channel& channel) {
     const bool followed = IsFollowed(channel.owner);
     if (!followed && !channel.udp) return;
-    for (const Message& reply : channel.replies)
-      AddUnique(channel.inbound ? answers_ : replies_, reply.name, {&channel, &reply});
+    for (const Message& reply : channel.replies) {
+      if (named_[BitOf(reply.name)])
+        AddUnique(channel.inbound ? answers_ : replies_, reply.name, {&channel, &reply});
+    }
     if (channel.udp && !channel.inbound && channel.recorded_until < kWholeSpan)
       thinned_.insert(channel.service);
     if (!followed) return;
@@ -144,14 +162,18 @@ class LinkedCalls::Join {
 
   // Headers can leave early, while the rest of the answer waits.
   void FindContinued(const Channel& channel) {
-    absl::flat_hash_map<std::pair<uint16_t, uint16_t>, uint32_t> last_answers;
+    absl::flat_hash_map<uint32_t, std::optional<uint32_t>> last_answers(channel.replies.size() / 4);
+    const auto last_answer = [&](const Message& message) -> std::optional<uint32_t>& {
+      return last_answers[uint32_t{message.peer} << 16 | message.connection];
+    };
     auto request = channel.requests.begin();
     for (const Message& reply : channel.replies) {
       for (; request != channel.requests.end() && request->at <= reply.at; ++request)
-        last_answers.erase({request->peer, request->connection});
-      const auto [last, is_first] = last_answers.try_emplace({reply.peer, reply.connection}, reply.name);
-      if (!is_first && reply.name != kNameOfGoodbye)
-        continued_.insert(std::exchange(last->second, reply.name));
+        last_answer(*request).reset();
+      std::optional<uint32_t>& last = last_answer(reply);
+      if (last && reply.name == kNameOfGoodbye) continue;
+      if (last) continued_.insert(*last);
+      last = reply.name;
     }
   }
 
@@ -262,6 +284,8 @@ class LinkedCalls::Join {
   const HostSpan& span_;
   const std::set<ServiceId>& sparing_;
   LinkedCalls& host_;
+  std::bitset<1 << 16>
+      named_;  // by BitOf() a name: some row may have it, so it needs a place in the next three
   absl::flat_hash_map<uint32_t, Place> replies_;
   absl::flat_hash_map<uint32_t, Place> answers_;
   absl::flat_hash_map<std::pair<ServiceId, uint32_t>, Coin> coins_;

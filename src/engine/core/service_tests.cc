@@ -45,7 +45,13 @@ void ServiceTests::Analyze(SpanId span, std::span<const Channel* const> channels
   }
   const std::vector<Offset> calls = all ? CallTimes(channels) : std::vector<Offset>();
   std::vector<Stream> made(used.size());
-  SplitWork(used.size(), messages, [&](size_t i) { made[i] = maker.Make(*used[i], calls); });
+  absl::btree_set<ChannelKey> bet_on;
+  for (const auto& [key, question] : open) {
+    for (const Questions::Test& test : question.best) bet_on.insert(test.pair.first);
+  }
+  SplitWork(used.size(), messages, [&](size_t i) {
+    made[i] = maker.Make(*used[i], calls, bet_on.contains(KeyOf(used[i]->service, used[i]->inbound)));
+  });
   Questions::Streams streams;
   for (Stream& stream : made) streams.emplace(stream.key, std::move(stream));
   questions_.Bet(streams, messages);

@@ -14,6 +14,7 @@
 #include "engine/core/scratch.h"
 #include "engine/core/times.h"
 #include "engine/span/scatter.h"
+#include "engine/span/sort_by_key.h"
 
 namespace ripplemap {
 namespace {
@@ -145,7 +146,7 @@ StreamMaker::StreamMaker(HostSpan& span, Offset tick)
   }
 }
 
-Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) const {
+Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls, bool bets) const {
   if (channel.inbound) calls = {};
   Stream stream{.channel = &channel,
                 .key = KeyOf(channel.service, channel.inbound),
@@ -159,7 +160,8 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
   for (size_t i = 0; i < stream.asked.size(); ++i) {
     if (going[i].unshown) stream.unshown.push_back(stream.asked[i].last);
   }
-  std::ranges::sort(stream.unshown);
+  SortByKey(
+      stream.unshown, [](Offset at) { return std::clamp(at, 0, kWholeSpan); }, std::identity());
 
   constexpr Offset kLeftOut = std::numeric_limits<Offset>::min();
   stream.inputs.resize(coming.size());
@@ -192,7 +194,7 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
   std::erase(stream.inputs, kLeftOut);
   if (channel.inbound) return stream;
   SortByInsertion(stream.inputs);
-  JoinReplyTrials(calls, stream);
+  if (bets) JoinReplyTrials(calls, stream);
   std::ranges::sort(stream.flips, {}, [](const Flip& flip) { return std::pair(flip.at, flip.message); });
   return stream;
 }
@@ -210,7 +212,7 @@ void StreamMaker::JoinReplyTrials(std::span<const Offset> calls, Stream& stream)
     bool ambiguous = false;
   };
   absl::flat_hash_map<uint32_t, Match> matches(trials.size());
-  std::bitset<1 << 12> maybe;  // spares most replies the lookup
+  std::bitset<1 << 14> maybe;  // spares most replies the lookup
   const auto bit = [&](uint32_t name) { return Scatter(name) % maybe.size(); };
   for (const ReplyTrial& trial : trials) {
     const auto [match, added] = matches.try_emplace(trial.name, Match{trial.coin});
@@ -229,6 +231,7 @@ void StreamMaker::JoinReplyTrials(std::span<const Offset> calls, Stream& stream)
     }
   }
   for (const Trial& own : channel.trials) matches.erase(own.name);
+  stream.flips.reserve(stream.flips.size() + matches.size());
   for (const auto& [name, match] : matches) {
     if (match.ambiguous || match.message == kUnrecorded) continue;
     const Message& reply = channel.replies[match.message];

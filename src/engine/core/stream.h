@@ -75,8 +75,8 @@ class StreamMaker {
 
   // A reply that comes while its owner is still sending a burst of calls is not what the owner waits for, yet
   // the rest of the burst follows it as sharply as if it were. So those that come just after one of `calls`
-  // are left out.
-  Stream Make(const Channel& channel, std::span<const Offset> calls = {}) const;
+  // are left out. Without `bets`, it lacks the flips that servers made, which only bets read.
+  Stream Make(const Channel& channel, std::span<const Offset> calls = {}, bool bets = true) const;
 
  private:
   void JoinReplyTrials(std::span<const Offset> calls, Stream& stream) const;

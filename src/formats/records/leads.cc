@@ -52,6 +52,7 @@ Leads::Leads(const HostOwners& owners, std::span<const Batch> batches) : owners_
     ForEachEnd(direction, [&](bool inbound) { opened_.insert(PathOf(ends, false, inbound)); });
   };
   for (const Batch& batch : batches) {
+    if (batch.header.sensor == Sensor::kConnections) continue;  // its records have no leads
     for (const FlowRecord& flow : batch.flows) note(flow.ends, flow.direction);
     for (const CensusRecord& flows : batch.counted_flows) note(flows, flows.direction);
   }

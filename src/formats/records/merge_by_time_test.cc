@@ -20,5 +20,20 @@ TEST(MergeByTime, AgreesWithAStableSortOnBurstsAndOnTimesOutsideTheSpan) {
   }
 }
 
+TEST(SortByKey, GivesWhatAStableSortGivesHoweverTheKeysAreSpread) {
+  using Item = std::tuple<int32_t, int, int>;
+  const auto order = [](const Item& item) { return std::pair(std::get<0>(item), std::get<1>(item)); };
+  std::mt19937 random(1);
+  for (const uint32_t mask : {0U, 7U, 0xffffU, 0x8000000fU, UINT32_MAX}) {
+    std::vector<Item> items;
+    for (int i = 0; i < 3000; ++i) items.emplace_back(static_cast<int32_t>(random() & mask), random() % 3, i);
+    std::vector<Item> expected = items;
+    std::ranges::stable_sort(expected, {}, order);
+    SortByKey(
+        items, [](const Item& item) { return std::get<0>(item); }, order);
+    EXPECT_EQ(items, expected) << mask;
+  }
+}
+
 }  // namespace
 }  // namespace ripplemap::test_records

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/span/sort_by_key.h"
+
 namespace ripplemap {
 namespace {
 
@@ -40,7 +42,7 @@ struct Departure {
 // By rising time. It leaves out the prompt answers.
 std::vector<Departure> FindDepartures(std::span<const Requests> clients,
                                       std::span<const ChannelRecord* const> calls, Offset until) {
-  std::vector<Arrival> arrivals = {{.at = std::numeric_limits<Offset>::min()}};
+  std::vector<Arrival> arrivals;
   for (uint32_t client = 0; client < clients.size(); ++client) {
     for (const Message& request : clients[client].record->requests)
       arrivals.push_back({request.at, {client, request.connection}});
@@ -48,7 +50,8 @@ std::vector<Departure> FindDepartures(std::span<const Requests> clients,
   for (const ChannelRecord* call : calls) {
     for (const Message& reply : call->replies) arrivals.push_back({.at = reply.at});
   }
-  std::ranges::stable_sort(arrivals, {}, &Arrival::at);
+  SortByKey(arrivals, &Arrival::at, &Arrival::at);
+  arrivals.insert(arrivals.begin(), {.at = std::numeric_limits<Offset>::min()});
   std::vector<Departure> departures;
   for (uint32_t client = 0; client < clients.size(); ++client) {
     for (const Silence& silence : clients[client].silences) {
@@ -59,7 +62,8 @@ std::vector<Departure> FindDepartures(std::span<const Requests> clients,
       if (departure.is_long() || departure.has_cause()) departures.push_back(departure);
     }
   }
-  std::ranges::stable_sort(departures, {}, [](const Departure& one) { return one.silence->end; });
+  const auto end = [](const Departure& one) { return one.silence->end; };
+  SortByKey(departures, end, end);
   return departures;
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "engine/span/sort_by_key.h"
+
 namespace ripplemap {
 
 void AddTraces(const HostOwners& owners, std::span<const Batch> batches, HostSpan& span) {
@@ -20,6 +22,7 @@ void AddTraces(const HostOwners& owners, std::span<const Batch> batches, HostSpa
     return time == CallTrace::kNever || (-kMinute < time && time < kMinute);
   };
   for (size_t batch = 0; batch < batches.size(); ++batch) {
+    span.traces.reserve(span.traces.size() + batches[batch].traces.size());
     for (CallTrace trace : batches[batch].traces) {
       trace.owner = owners.Find(batch, trace.owner);
       trace.unix_server = owners.Find(batch, trace.unix_server);
@@ -30,8 +33,8 @@ void AddTraces(const HostOwners& owners, std::span<const Batch> batches, HostSpa
         span.traces.push_back(trace);
     }
   }
-  std::ranges::sort(span.traces, {},
-                    [](const CallTrace& trace) { return std::tie(trace.replied, trace.reply); });
+  SortByKey(span.traces, &CallTrace::replied,
+            [](const CallTrace& trace) { return std::tie(trace.replied, trace.reply); });
 }
 
 }  // namespace ripplemap

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "engine/span/sort_by_key.h"
 #include "formats/records/column.h"
 #include "formats/records/packed.h"
 
@@ -54,11 +55,15 @@ class MessageCoder {
  public:
   MessageCoder(const Batch& batch, bool inbound)
       : steps_(inbound ? kAnswerSteps : kReplySteps), lags_(inbound ? kAnswerLags : kReplyLags) {
+    size_t count = 0;
+    for (const ChannelRecord& channel : batch.channels)
+      count += channel.inbound == inbound ? channel.replies.size() : 0;
+    listed_.reserve(count);
     for (const ChannelRecord& channel : batch.channels) {
       if (channel.inbound != inbound) continue;
       for (const Message& reply : channel.replies) listed_.emplace_back(reply.at, reply.name);
     }
-    std::ranges::sort(listed_);
+    SortByKey(listed_, &std::pair<Offset, uint32_t>::first, std::identity());
   }
 
   void Put(uint32_t name, Offset time, Writers& out) {
