@@ -102,10 +102,10 @@ SpanId Replay(const Stream& stream, int spans, uint16_t port, Micros linger) {
   return first;
 }
 
-// One site without detectors, whose first collector takes exports about every host.
+// One site, whose first collector takes exports about every host.
 class ExportSite {
  public:
-  ExportSite(pb::Catalog catalog, uint32_t exporters, uint32_t delay_seconds) {
+  ExportSite(pb::Catalog catalog, uint32_t exporters, uint32_t delay_seconds, bool detectors) {
     for (pb::Catalog::Host& host : *catalog.mutable_hosts()) host.set_site("local");
     WriteCluster(LocalCluster(catalog), catalog, folder_.path());
     client_ = LoadConfig(ClientConfigFile(folder_.path(), "operator"));
@@ -126,7 +126,9 @@ class ExportSite {
 
     const pb::Cluster cluster = LoadCluster(ClusterFile(folder_.path()));
     for (const pb::Cluster::Node& node : cluster.nodes()) {
-      if (node.role() != "detector") nodes_.Start(NodeConfigFile(folder_.path(), node.name()));
+      if (node.role() == "detector" && !detectors) continue;
+      nodes_.Start(NodeConfigFile(folder_.path(), node.name()));
+      if (node.role() == "detector") detectors_.push_back(NodeConfigFile(folder_.path(), node.name()));
     }
     nodes_.WaitUntilHealthy(kMinute);
   }
@@ -150,6 +152,20 @@ class ExportSite {
     return seconds;
   }
 
+  // Sums over the detectors, since they started.
+  nlohmann::ordered_json Detectors() {
+    std::map<std::string, double> sums;
+    for (const std::filesystem::path& file : detectors_) {
+      const auto usage = UsageOf(nodes_.process(file).pid());
+      std::map<std::string, double> metrics = ScrapeMetrics(LoadConfig(file).metrics_listen());
+      sums["cpu_s"] += usage.cpu_seconds;
+      sums["peak_mib"] += usage.peak_mib;
+      sums["connections_analysed"] += metrics["ripplemap_detector_records_total"];
+      sums["longest_lag_s"] = std::max(sums["longest_lag_s"], metrics["ripplemap_detector_lag_seconds"]);
+    }
+    return sums;
+  }
+
  private:
   std::filesystem::path FileOf(const pb::Peer& node) const {
     return NodeConfigFile(folder_.path(), node.name());
@@ -159,13 +175,14 @@ class ExportSite {
   TemporaryFolder folder_;
   pb::Config client_;
   std::string metrics_address_;
+  std::vector<std::filesystem::path> detectors_;  // their configs
   LocalNodes nodes_{OwnProgram().parent_path() / "ripplemap"};
 };
 
 nlohmann::ordered_json MeasureCollectors(const Catalog& catalog, const Stream& stream,
                                          const ExportsOptions& options) {
   const int spans = options.spans;
-  ExportSite site(catalog.data(), stream.exporters, options.delay_seconds);
+  ExportSite site(catalog.data(), stream.exporters, options.delay_seconds, options.detectors);
   fmt::print(stderr, "sending for {} s, and then waiting out the exporters' delay of {} s\n",
              spans * kSpanLength / kSecond, options.delay_seconds);
   const double cpu_before = site.CpuSeconds();
@@ -178,6 +195,8 @@ nlohmann::ordered_json MeasureCollectors(const Catalog& catalog, const Stream& s
   while (sealed_until() < due && SystemClock().Now() < due + kLongestSeal) SleepFor(kSecond);
   const double cpu_seconds = site.CpuSeconds() - cpu_before;
   const double peak_mib = site.PeakMib();
+  if (options.detectors) SleepFor(2 * kSpanLength);
+  const nlohmann::ordered_json detectors = site.Detectors();
 
   SiteClient client = site.Client();
   double site_bytes = 0;  // in two copies
@@ -210,6 +229,8 @@ nlohmann::ordered_json MeasureCollectors(const Catalog& catalog, const Stream& s
           {"dropped_records", site.Metric("export_dropped_records_total")},
           {"collector_peak_mib", peak_mib},
           {"collectors_cpu_s", cpu_seconds},
+          {"connections_stored", stored},
+          {"detectors", detectors},
           {"delay_seconds", site.Metric("export_delay_seconds") / stream.exporters}};
 }
 

@@ -14,6 +14,7 @@ struct ExportsOptions {
   // own.
   bool router = false;
   bool nfcapd = false;
+  bool detectors = false;  // whose reads then add to the collectors' CPU time
 };
 
 // Sends IPFIX, with a record for each direction of a connection, to one of three real collectors, and then

@@ -156,6 +156,7 @@ void AddExports(CLI::App& parent) {
       ->check(CLI::Range(3, 480));
   command.add_flag("--router", options->router, "Export from one router, and not from each host");
   command.add_flag("--nfcapd", options->nfcapd, "Also measure nfcapd on the same flows");
+  command.add_flag("--detectors", options->detectors, "Have detectors analyse the flows too");
   command.callback([options] { fmt::print("{}\n", bench::BenchExports(*options).dump()); });
 }
 
