@@ -7,6 +7,7 @@ void AddCriticalCommand(CLI::App& app);
 void AddDependenciesCommand(CLI::App& app);
 void AddOutsideCommand(CLI::App& app);
 void AddWhyCommand(CLI::App& app);
+void AddTestCommand(CLI::App& app);
 void AddDiffCommand(CLI::App& app);
 void AddHealthCommand(CLI::App& app);
 void AddCauseCommand(CLI::App& app);
@@ -43,6 +44,7 @@ int main(int argc, char** argv) {
   ripplemap::AddDependenciesCommand(app);
   ripplemap::AddOutsideCommand(app);
   ripplemap::AddWhyCommand(app);
+  ripplemap::AddTestCommand(app);
   ripplemap::AddDiffCommand(app);
   ripplemap::AddHealthCommand(app);
   ripplemap::AddCauseCommand(app);

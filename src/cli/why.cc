@@ -8,8 +8,8 @@ void AddWhyCommand(CLI::App& app) {
     std::string to;
   };
   auto options = std::make_shared<Options>();
-  CLI::App* command =
-      app.add_subcommand("why", "Show the evidence and the history of the edges from one service to another");
+  CLI::App* command = app.add_subcommand(
+      "why", "Show whether one service waits for another, and the evidence or the obstacle");
   command->add_option("from", options->from, "The caller")->required();
   command->add_option("to", options->to, "The callee")->required();
   options->AddOptions(*command);

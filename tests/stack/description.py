@@ -100,6 +100,19 @@ class Description:
                     easiest.setdefault((name, callee), own + obstacles + list(self._obstacles_at(callee)))
         return easiest
 
+    def obstacles_of(self, caller: str, callee: str) -> set[str]:
+        """Those of one awaited call, in any of the caller's endpoints."""
+        found = set(self._obstacles_at(callee))
+        for endpoint in self.services[caller]["endpoints"].values():
+            steps = list(takewhile(lambda step: "reply" not in step, endpoint))
+            for number, step in enumerate(steps):
+                for call in filter(is_awaited, calls_in([step])):
+                    if callee_of(call) == callee:
+                        found.update(self._obstacles(caller, call, steps[number:]))
+        if self.queues.get(caller) == callee:
+            found.add(f"{caller} is a consumer of {callee}")
+        return found
+
     def as_in_the_mesh_file(self, pair: Pair) -> Pair:
         """Turns a call between a queue and its consumer around. It is its own inverse."""
         first, second = pair

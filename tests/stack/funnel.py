@@ -21,6 +21,18 @@ ESTATES: dict[str, type[Estate]] = {"shop": Shop, "bank": Bank}
 TOP = 10
 KINDS = ["calls", "waits", "reaches", "precedes", "depends"]
 BASES = ["measured", "inferred", "possible", "no delay passed", "suspects"]
+# The product's obstacles, each with words that the description must then have for the same call.
+BORNE_OUT_BY = {
+    "parallel-call": ["in parallel"],
+    "later-calls": ["more calls after"],
+    "long-work": ["works for"],
+    "unix-socket": ["over a Unix socket"],
+    "own-clients": ["calls itself"],
+    "quiet-callee": ["requests a second"],
+    "rare": ["requests a second", "% of requests"],
+    "consumer": ["is a consumer"],
+}
+LONG_REST = 0.1  # of the run
 
 
 def part(pairs: set[Any], whole: set[Any]) -> dict[str, int]:
@@ -40,6 +52,7 @@ class Funnel:
         direct = suffering & self._description.calls
         claims, rows = self._claims(self._folder / "map.json"), self._blast_rows()
         sure = rows["measured"] | rows["inferred"]
+        missed = [self._missed(pair, rows) for pair in sorted(suffering - claims["depends"])]
         return {
             **{name: self._run[name] for name in ("estate", "minutes", "load", "stalls", "machine", "users")},
             "true_pairs": {"direct": len(direct), "all": len(suffering)},
@@ -59,7 +72,11 @@ class Funnel:
             "false": self._ever_false(),
             "depends_by_minute": [len(self._claims(file)["depends"] & suffering) for file in self._maps()],
             "holds": self._holds(),
-            "missed": [self._missed(pair, rows) for pair in sorted(suffering - claims["depends"])],
+            "missed": missed,
+            "states_of_missed": {
+                verdict: {"count": sum(pair["judged"] == verdict for pair in missed), "of": len(missed)}
+                for verdict in ("true obstacle", "gaining evidence", "wrong")
+            },
         }
 
     def _ask(self, *question: str) -> Any:
@@ -124,18 +141,29 @@ class Funnel:
             "at_rest_by_host": {host: round(share, 3) for host, share in at_rest.items()},
         }
 
+    def _judge(self, state: dict[str, Any]) -> str:
+        """Of a pair that suffers. An obstacle is true if the description has it at the very call that is named."""
+        if state["state"] == "testing":
+            return "gaining evidence" if state["statistic"] > 0 else "wrong"
+        if state["state"] != "blocked":
+            return "wrong"
+        if state["obstacle"] == "no-holds":
+            hosts = self._description.services[state["callee"]]["hosts"]
+            is_true = any(self._run["at_rest"].get(host, 0) >= LONG_REST for host in hosts)
+        else:
+            known = self._description.obstacles_of(state["caller"], state["callee"])
+            is_true = any(words in one for words in BORNE_OUT_BY.get(state["obstacle"], []) for one in known)
+        return "true obstacle" if is_true else "wrong"
+
     def _missed(self, pair: Pair, rows: dict[str, set[Pair]]) -> dict[str, Any]:
-        why = self._ask("why", *pair)
-        reasons = [
-            f"{entry['service']} is untested: {entry['reason']}" for entry in why["unknowns"]["untested"]
-        ]
-        reasons += [entry["remedy"] for entry in why["unknowns"]["unexplained"]]
+        state = self._ask("why", *pair)["state"]
         return {
             "from": pair[0],
             "to": pair[1],
             "direct": pair in self._description.calls,
             "row": next((basis for basis in rows if pair in rows[basis]), "no row"),
-            "stated": list(dict.fromkeys([why["verdict"], *reasons])),
+            "stated": [state["summary"], state["remedy"]],
+            "judged": self._judge(state),
             "known": list(
                 dict.fromkeys(self._description.waiting.get(pair, ["the description has no such wait"]))
             ),
@@ -158,7 +186,7 @@ def print_funnel(report: dict[str, Any]) -> None:
         print(
             f"  {pair['from']} -> {pair['to']} ({'direct' if pair['direct'] else 'indirect'}, {pair['row']})"
         )
-        print(f"    stated: {' '.join(pair['stated'])}")
+        print(f"    stated: {' '.join(pair['stated'])} [{pair['judged']}]")
         print(f"    known:  {'; '.join(pair['known']) or 'no obstacle'}")
     print(f"\nThe {report['estate']} after {report['minutes']} minutes")
     line("stalls", in_words(report["stalls"]) if report["stalls"] else "none added")
@@ -168,6 +196,9 @@ def print_funnel(report: dict[str, Any]) -> None:
     for name, amount in report["proved"].items():
         line(name, share(amount))
     line("depends, by minute", " ".join(map(str, report["depends_by_minute"])))
+    print("What `why` says, of the pairs that were missed")
+    for name, amount in report["states_of_missed"].items():
+        line(name, share(amount))
     print("Suffered, of the blast radii's rows")
     for name, amount in report["rows_that_suffered"].items():
         line(name, share(amount))

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
+#include <numeric>
 #include <set>
 #include <tuple>
 
@@ -23,9 +25,44 @@ using Step = LinkedCalls::Step;
 constexpr SpanId kSpansKept = (Way::kMostSteps - 1) * kSpansToRelay;
 constexpr SpanId kLifeOfRelays = 6 * kHour / kSpanLength;
 constexpr SpanId kYouthOfLink = 20 * kMinute / kSpanLength;
-constexpr size_t kMostWays = 128;        // of one chain, to one host, in a span
-constexpr double kShareToHold = 0.0199;  // a bid for the whole budget would ask for higher odds
-constexpr double kMostMarksPerSecond = 2;
+constexpr SpanId kSpansToLearn = 2;  // until then, no call of a link passes
+constexpr size_t kMostWays = 128;    // of one chain, to one host, in a span
+// Each hold may overrun and rest its host, so a link's marks are limited by how many of them count. These are
+// for each of the callee's hosts, in a second, and were fitted in the simulator.
+constexpr double kMostMarks = 1;  // if all of them count
+constexpr double kMostMarksIfAsked = 4;
+constexpr double kMarksToLearn = 0.2;  // whether holds can test a kind of call at all
+// A link's marks give way on a host with late timers if a smaller share of them count, and they are more than
+// the second in a second.
+constexpr double kLeastShareCounted = 0.03;
+constexpr double kFewMarks = 0.03;
+
+// What all shards' open chains need of one link.
+struct Wanted {
+  double chance = 0;
+  double worth = 0;
+  bool asked = false;
+
+  // Returns whether it has grown.
+  bool Cover(const Wanted& other) {
+    const bool grows = other.chance > chance || other.worth > worth || (other.asked && !asked);
+    *this = {std::max(chance, other.chance), std::max(worth, other.worth), asked || other.asked};
+    return grows;
+  }
+};
+
+// `instances` is how many the caller has, all of which make marks for the same tests. `crowd` is as in
+// Demand.
+ChainBid BidFor(const LinkedCalls::Link& link, const Wanted& wanted, double instances, double crowd) {
+  const double replies_per_s = link.per_s * link.followed * crowd;
+  const double counted = std::min(wanted.worth / (instances * replies_per_s), 1.0);
+  const double servers = static_cast<double>(link.servers.size()) / instances;
+  const double most = wanted.asked ? kMostMarksIfAsked : kMostMarks * std::sqrt(counted) * servers;
+  const double holds_per_s =
+      std::max(std::min(wanted.chance * replies_per_s, most), link.WantsMarks() ? kMarksToLearn : 0);
+  const bool is_dear = counted < kLeastShareCounted && holds_per_s > kFewMarks * servers;
+  return {.marks_per_s = holds_per_s / crowd, .yields = is_dear && !wanted.asked, .asked = wanted.asked};
+}
 
 }  // namespace
 
@@ -60,10 +97,12 @@ class ChainTests::Climb {
 
   void CountCalls(const std::map<LinkedCalls::Pair, LinkedCalls::Link>& links) {
     for (const auto& [pair, link] : links) {
-      for (const ServiceId caller : link.callers) {
+      // No row has named a caller yet if the links lead nowhere.
+      for (const ServiceId caller : link.callers.empty() ? std::vector{pair.first} : link.callers) {
         if (link.calls == 0 || caller == pair.second) continue;
         pb::Evidence::Links& counts = bets_[{caller, {pair.second}}].links;
         counts.set_calls(link.calls);
+        if (link.last_seen - link.first_seen >= kSpansToLearn) CountObstacles(link, counts);
         // One service's share of a process's calls is unknown.
         if (link.callers.size() == 1) counts.set_ignored(link.ignored);
       }
@@ -106,6 +145,14 @@ class ChainTests::Climb {
     std::array<Tally, Way::kMostSteps> steps;
     pb::Evidence::Links links;
   };
+
+  static void CountObstacles(const LinkedCalls::Link& link, pb::Evidence::Links& counts) {
+    std::array calls = link.hindered;
+    const uint32_t judged = std::accumulate(calls.begin(), calls.end(), 0U);
+    calls[static_cast<size_t>(Obstacle::kUnlinked)] += link.calls - std::min(judged, link.calls);
+    calls[static_cast<size_t>(Obstacle::kNone)] = 0;
+    if (std::ranges::max(calls) > 0) counts.mutable_hindered()->Assign(calls.begin(), calls.end());
+  }
 
   // A mark wins only by a message that is itself shown to be an answer.
   void Count(const Way& way, const Step& last) {
@@ -202,26 +249,41 @@ void ChainTests::DropUnawaited(HostId host, Kept& kept) const {
   kept.chains.shrink_to_fit();
 }
 
-void ChainTests::AddWishes(const pb::Briefing& briefing, pb::Wishes& wishes) const {
-  const absl::flat_hash_set<ClaimKey> open(briefing.open_steps().begin(), briefing.open_steps().end());
-  std::set<ServiceId> handing;  // services whose answers need the coins of their own calls
-  const auto is_wanted = [&](const LinkedCalls::Pair& pair, const LinkedCalls::Link& link) {
-    return link.WantsMarks() ||
-           std::ranges::any_of(link.callers, [&, callee = pair.second](ServiceId caller) {
-             return open.contains(ClaimOf(caller, ClaimKind::kDepends, callee)) || handing.contains(caller);
-           });
+void ChainTests::AddWishes(const Catalog& catalog, const pb::Briefing& briefing, const HostCallRates& host,
+                           pb::Wishes& wishes) const {
+  absl::flat_hash_map<ClaimKey, Wanted> open;
+  for (const pb::Briefing::OpenStep& step : briefing.steps()) {
+    Wanted& wanted = open[step.step()];
+    wanted.Cover({.chance = step.chance(), .worth = wanted.worth + step.worth(), .asked = step.asked()});
+  }
+  std::map<ServiceId, Wanted> handing;  // services whose answers need the coins of their own calls
+  const auto wanted_of = [&](const LinkedCalls::Pair& pair, const LinkedCalls::Link& link) {
+    Wanted wanted;
+    for (const ServiceId caller : link.callers) {
+      if (const auto step = open.find(ClaimOf(caller, ClaimKind::kDepends, pair.second)); step != open.end())
+        wanted.Cover(step->second);
+      if (const auto above = handing.find(caller); above != handing.end()) wanted.Cover(above->second);
+    }
+    return wanted;
   };
   for (bool more = true; std::exchange(more, false);) {
-    for (const auto& [pair, link] : calls_.links())
-      more |= link.handed && is_wanted(pair, link) && handing.insert(pair.second).second;
+    for (const auto& [pair, link] : calls_.links()) {
+      if (!link.handed) continue;
+      Wanted wanted = wanted_of(pair, link);
+      if (link.WantsMarks()) wanted.Cover({.chance = 1, .worth = 1});
+      more |= handing[pair.second].Cover(wanted);
+    }
   }
   for (const auto& [pair, link] : calls_.links()) {
-    if (link.per_s == 0 || !is_wanted(pair, link)) continue;
+    if (link.per_s == 0 || std::ranges::count(briefing.unfollowed(), pair.first) > 0) continue;
+    const size_t instances = std::max<size_t>(catalog.HostsOf(pair.first).size(), 1);
+    const double crowd = host.CrowdOf(pair.second, link.per_s);
     const Demand demand{.input = KeyOf(pair.second, false),
                         .per_s = link.per_s,
                         .servers = link.servers,
-                        .relayed_per_s = std::min(kShareToHold * link.per_s, kMostMarksPerSecond),
-                        .recorded = link.followed};
+                        .chains = BidFor(link, wanted_of(pair, link), static_cast<double>(instances), crowd),
+                        .recorded = link.followed,
+                        .crowd = crowd};
     ripplemap::AddWishes(pair.first, {&demand, 1}, wishes);
   }
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/analyzer/linked_calls.h"
+#include "engine/core/host_call_rates.h"
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {
@@ -19,7 +20,8 @@ class ChainTests {
   void Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
                pb::HostReport& report, const std::set<ServiceId>& sparing = {});
   // Asks for marks on the steps that the briefing has as open.
-  void AddWishes(const pb::Briefing& briefing, pb::Wishes& wishes) const;
+  void AddWishes(const Catalog& catalog, const pb::Briefing& briefing, const HostCallRates& host,
+                 pb::Wishes& wishes) const;
 
  private:
   // A span's steps that ways may yet be relayed to.

@@ -131,14 +131,23 @@ class Chains : public testing::Test {
   // The callers and callees of the replies that a host would have held.
   std::vector<LinkedCalls::Pair> Wished(HostId host, ServiceId top) {
     Steps::Needs needs;
-    steps_[top].AddNeeds(top, kThreshold, SpanStart(span_), needs);
+    steps_[top].AddNeeds({.top = top,
+                          .threshold = kThreshold,
+                          .now = SpanStart(span_),
+                          .asked = {},
+                          .is_exempt = [](ServiceId) { return false; }},
+                         needs);
     pb::Briefing briefing;
     for (const auto& [caller, callees] : needs) {
-      for (const ServiceId callee : callees)
-        briefing.add_open_steps(ClaimOf(caller, ClaimKind::kDepends, callee));
+      for (const auto& [callee, need] : callees) {
+        pb::Briefing::OpenStep& step = *briefing.add_steps();
+        step.set_step(ClaimOf(caller, ClaimKind::kDepends, callee));
+        step.set_chance(static_cast<float>(need.chance));
+        step.set_worth(static_cast<float>(need.worth));
+      }
     }
     pb::Wishes wishes;
-    hosts_[host].AddWishes(briefing, wishes);
+    hosts_[host].AddWishes(catalog_, briefing, HostCallRates(), wishes);
     std::vector<LinkedCalls::Pair> pairs;
     for (const pb::Wish& wish : wishes.list()) pairs.emplace_back(wish.caller(), wish.service());
     return pairs;

@@ -51,6 +51,7 @@ struct HostAnalyzer::State {
   HealthMeter health;
   Sightings sightings;
   CallTeller calls;
+  HostCallRates call_rates;
   ShownAnswers answers;
   ChainTests chains;
   DriveTests drives;
@@ -107,10 +108,9 @@ struct HostAnalyzer::State {
   }
 
   // Any of the host's services will do to carry it to a shard.
-  void WishForRecording(std::span<const ServiceId> here, const pb::Briefing& briefing, pb::Wishes& wishes) {
+  void WishForRecording(std::span<const ServiceId> here, const pb::Briefing& briefing,
+                        const pb::Wishes& reading_traces, pb::Wishes& wishes) {
     pb::Recording plan = recording.Plan(briefing, wishes);
-    pb::Wishes reading_traces;
-    chains.AddWishes(briefing, reading_traces);
     follows.Plan(briefing, reading_traces, plan);
     std::string bytes = plan.SerializeAsString();
     if (here.empty() || bytes.empty()) return;
@@ -122,16 +122,19 @@ struct HostAnalyzer::State {
   }
 
   void AddWishes(const Catalog& catalog, const pb::Briefing& briefing, bool urgent, pb::HostReport& report) {
+    urgent |= std::ranges::any_of(briefing.steps(), &pb::Briefing::OpenStep::asked);
     if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary() && !urgent) return;
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
-    chains.AddWishes(briefing, wishes);
+    pb::Wishes of_chains;
+    chains.AddWishes(catalog, briefing, call_rates, of_chains);
+    wishes.MergeFrom(of_chains);
     drives.AddWishes(wishes);
     for (const auto& [service, tests] : services) {
-      tests.alone.AddWishes(wishes);
-      tests.shared.AddWishes(wishes);
+      tests.alone.AddWishes(call_rates, wishes);
+      tests.shared.AddWishes(call_rates, wishes);
     }
-    WishForRecording(catalog.ServicesOn(report.host()), briefing, wishes);
+    WishForRecording(catalog.ServicesOn(report.host()), briefing, of_chains, wishes);
     std::string bytes = wishes.SerializeAsString();
     if (bytes != sent_wishes || report.has_summary()) *report.mutable_wishes() = std::move(wishes);
     sent_wishes = std::move(bytes);
@@ -173,6 +176,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   state.recording.Add(span, share);
   state.follows.Add(span);
   ShortenFollowing(share, span);
+  state.call_rates.Add(span);
   if (auto calls = state.calls.Add(catalog, span)) *report.mutable_calls() = *std::move(calls);
   state.TestServices(catalog, briefing, span, share, report);
   state.AddWishes(catalog, briefing, calls_itself, report);

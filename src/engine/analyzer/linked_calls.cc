@@ -277,6 +277,8 @@ class LinkedCalls::Join {
     step.traced = call.traced;
     step.answers |= link.habit.LeadsToAnswers();
     step.shown |= step.answers && call.row.closed;
+    const bool is_push = call.obstacle == Obstacle::kNone && !step.shown;
+    ++link.hindered[static_cast<size_t>(is_push ? Obstacle::kPush : call.obstacle)];
     steps_.push_back(step);
   }
 
@@ -312,6 +314,7 @@ std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const Ho
       links_, [&](const auto& entry) { return std::abs(span.span - entry.second.last_seen) > kLifeOfLink; });
   for (auto& [pair, link] : links_) {
     link.calls = link.ignored = 0;
+    link.hindered = {};
     if (span.span % kSpansToFadeMarks == 0) link.habit.FadeMarks();
   }
   for (const Owner& owner : span.owners) {
@@ -322,7 +325,7 @@ std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const Ho
     if (channel.inbound && !channel.replies.empty())
       consumer_from_[channel.service] = span.span + kRequestless;
   }
-  if (span.traces.empty()) return {};
+  if (std::ranges::none_of(span.owners, &Owner::followed_until)) return {};
   return Join(catalog, span, sparing, *this).Run();
 }
 

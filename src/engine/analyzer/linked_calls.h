@@ -45,6 +45,7 @@ class LinkedCalls {
     // In the last span, while the caller was followed.
     uint32_t calls = 0;
     uint32_t ignored = 0;
+    std::array<uint32_t, kObstaclesOfCall> hindered{};  // those that were judged, by their obstacles
     // The same calls, and those of them whose kinds must be tried. These two fade.
     float lately = 0;
     float untried = 0;

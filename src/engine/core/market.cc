@@ -14,26 +14,30 @@ constexpr double kBudget = double{kBudgetMaxPpm} / double{kBudgetPpmScale};
 constexpr double kMostOdds = double{kTrialMaxOdds} / kChances;
 // Shams cost no budget, and the more there are, the more each mark tells. They do cost records.
 constexpr double kLeastOdds = 1.0 / 32;
-// A relayed sham also tells which replies above it came from its origin, so nearly every call is one.
-constexpr double kLeastRelayedOdds = 1.0 / 64;
+constexpr double kLeastOddsOfChains = 1.0 / 64;
 // As much as an open test of a wait. With less, a quiet instance would make none while it has a call to
 // prove.
-constexpr double kValueOfRelayed = 1.0 / 16;
+constexpr double kValueOfChains = 1.0 / 16;
+constexpr double kValueOfAsked = 1024;
 constexpr double kMostTrialsPerSecond = 100;
 // Of a span, for trials. It leaves room for a server's clock to differ from its client's.
 constexpr double kLeastPart = 1.0 / 16;
 static_assert(kTrialSpanUs == kSpanLength);
-constexpr double kMostRelayed = 1.0 / 64;  // of the replies, where marks are crowded into such a part
+constexpr double kMostOfChains =
+    0.0199;  // of the replies. A bid for the whole budget would ask for higher odds
 // About what a claim needs, with the cost of its weights and stakes.
 constexpr double kNatsForProof = 16;
 // Only the odds limit what a mark can tell beyond this.
 constexpr double kMostInformation = 3;
 // Long holds are for tests that gain this much from them.
 constexpr double kWorthLongHolds = 1.5;
-// Other tests keep their trials on a host with late timers if they need no longer than they have waited,
-// within these limits.
 constexpr Micros kQuickTest = 3 * kMinute;
-constexpr Micros kSlowTest = kHour;
+// Each hold may overrun and rest its host. So a test is dear if it needs more marks than the first, and more
+// than the second in a second. Those give way on a host with late timers, and get at most the third on any.
+constexpr double kMostMarksOfCheap = 100;
+constexpr double kFewMarksPerSecond = 0.03;
+constexpr double kMostMarksPerSecond = 0.5;
+constexpr double kWaitCost = 4;  // a wait's marks count this many times, since a chain's test may prove it
 // Values are compared in steps of this factor.
 constexpr double kValueStep = 4;
 
@@ -68,24 +72,27 @@ bool IsUrgent(const Need& need, double nats_per_s) {
   return KindOf(need.claim) == ClaimKind::kCalls && need.age < kYouth && TimeNeeded(nats_per_s) <= kQuickTest;
 }
 
-// Where late timers thin the trials, those of the tests that are farthest from a verdict go first.
-bool Yields(const Need& need, double nats_per_s) {
-  const Micros time_needed = TimeNeeded(nats_per_s);
-  if (KindOf(need.claim) == ClaimKind::kCalls) return need.age < kYouth && time_needed > kSlowTest;
-  return time_needed > std::clamp(need.age, kQuickTest, kSlowTest);
+bool IsDear(const Need& need, double information, double marks_per_s) {
+  const double weight = KindOf(need.claim) == ClaimKind::kCalls ? 1 : kWaitCost;
+  return weight * kNatsForProof / information > kMostMarksOfCheap && marks_per_s > kFewMarksPerSecond;
 }
 
 // What the input's tests would take of its budget. Each asks for the marks that would finish it in an eighth
 // of its age, or in 10 s at first, counting only those that are recorded. One that can't finish gets none.
 Bid BidFor(const Demand& demand) {
   const double supply = kBudget * demand.per_s;
-  Bid bid{.demand = &demand,
-          .value = demand.relayed_per_s > 0 ? kValueOfRelayed : 0,
-          .marks_per_s = std::min(demand.relayed_per_s / demand.recorded,
-                                  std::max(demand.relayed_per_s, kMostRelayed * demand.per_s)),
-          .recorded = demand.relayed_per_s > 0 ? demand.recorded : 0,
-          .long_holds = demand.relayed_per_s > 0,
-          .yields = demand.relayed_per_s == 0};
+  const ChainBid& chains = demand.chains;
+  Bid bid{.demand = &demand};
+  if (chains.marks_per_s > 0) {
+    const double most = chains.asked ? supply : kMostOfChains * demand.per_s;
+    bid = {.demand = &demand,
+           .value = chains.asked ? kValueOfAsked : kValueOfChains,
+           .marks_per_s = std::min(chains.marks_per_s / demand.recorded, most),
+           .recorded = demand.recorded,
+           .long_holds = true,
+           .urgent = chains.asked};
+  }
+  double cheap_per_s = chains.yields ? 0 : bid.marks_per_s;
   for (const Need& need : demand.needs) {
     const bool long_holds = need.long_information > kWorthLongHolds * need.information;
     const double information =
@@ -98,12 +105,22 @@ Bid BidFor(const Demand& demand) {
     const double seconds = recorded * std::max(10.0, static_cast<double>(need.age) / kSecond / 8);
     bid.recorded = std::max(bid.recorded, recorded);
     bid.value += priority.weight * information;
-    bid.marks_per_s = std::max(
-        bid.marks_per_s, need.takes_all ? supply : std::min(kNatsForProof / information / seconds, supply));
+    double marks_per_s = need.takes_all ? supply : std::min(kNatsForProof / information / seconds, supply);
+    if (IsDear(need, information / demand.crowd, marks_per_s * recorded * demand.crowd)) {
+      marks_per_s = std::min(marks_per_s, kMostMarksPerSecond / recorded / demand.crowd);
+    } else {
+      cheap_per_s = std::max(cheap_per_s, marks_per_s);
+    }
+    bid.marks_per_s = std::max(bid.marks_per_s, marks_per_s);
     bid.long_holds |= long_holds;
-    bid.yields &= Yields(need, information * supply);
     bid.urgent |= IsUrgent(need, information * supply);
   }
+  // One rule serves all of the input's tests. The dear ones get little beside a cheap one, unless that is so
+  // slow that they would get nothing for long.
+  bid.yields = cheap_per_s == 0;
+  if (!bid.yields)
+    bid.marks_per_s = std::min(bid.marks_per_s,
+                               std::max(2 * cheap_per_s, kFewMarksPerSecond / bid.recorded / demand.crowd));
   return bid;
 }
 
@@ -140,9 +157,9 @@ void WishForMarks(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, pb::Wis
   // that is allowed must be made before the minute ends.
   const bool whole = bid.marks_per_s >= kBudget * demand.per_s;
   const double held = std::min(RoundUp(whole ? 2 * kBudget : bid.marks_per_s / demand.per_s), kMostOdds);
-  const double odds =
-      std::clamp(RoundUp(held * std::max(1.0, demand.per_s / kMostTrialsPerSecond)),
-                 demand.relayed_per_s > 0 ? kLeastRelayedOdds : kLeastOdds, std::max(kMostOdds / 2, held));
+  const double odds = std::clamp(RoundUp(held * std::max(1.0, demand.per_s / kMostTrialsPerSecond)),
+                                 demand.chains.marks_per_s > 0 ? kLeastOddsOfChains : kLeastOdds,
+                                 std::max(kMostOdds / 2, held));
   pb::TrialRule& rule = *wish.mutable_rule();
   rule.set_odds(static_cast<uint32_t>(odds * kChances));
   rule.set_share(static_cast<uint32_t>(std::ceil(held / odds * kChances)));

@@ -23,14 +23,22 @@ struct Need {
   double recorded = 1;          // the share of each span that its output's messages cover
 };
 
+// The long marks that tests of chains can use, whichever hosts those are on.
+struct ChainBid {
+  double marks_per_s = 0;
+  bool yields = false;  // as in pb::TrialRule
+  bool asked = false;   // an operator is waiting, so they come before all others
+};
+
 // One of a service's inputs on one host.
 struct Demand {
   ChannelKey input = 0;
   double per_s = 0;                 // its messages
   std::span<const HostId> servers;  // where replies come from
   std::vector<Need> needs;
-  double relayed_per_s = 0;  // long marks that other hosts' tests can use, whatever the needs
-  double recorded = 1;       // the share of each span in which any test can read a trial
+  ChainBid chains;
+  double recorded = 1;  // the share of each span in which any test can read a trial
+  double crowd = 1;     // as in HostCallRates
 };
 
 // Asks for marks on the inputs of `caller`. The service whose requests or replies they are makes them, and

@@ -105,7 +105,7 @@ bool ServiceTests::WantsRelays(ServiceId callee, Micros age) const {
   return CanFinish(ClaimKind::kCalls, information * requests_per_s());
 }
 
-void ServiceTests::AddWishes(pb::Wishes& wishes) const {
+void ServiceTests::AddWishes(const HostCallRates& host, pb::Wishes& wishes) const {
   absl::btree_map<ChannelKey, Demand> demands;
   absl::btree_set<ServiceId> whole_records;
   bool relays = false;
@@ -132,6 +132,7 @@ void ServiceTests::AddWishes(pb::Wishes& wishes) const {
       demand.servers = channel->second.servers;
       // A trial on a request is shipped even if the request is not.
       demand.recorded = IsInbound(demand.input) ? 1 : channel->second.recorded;
+      if (!IsInbound(demand.input)) demand.crowd = host.CrowdOf(ServiceOf(demand.input), demand.per_s);
       demand.needs.push_back(need);
     }
     if (ask != Ask::kCalls) continue;

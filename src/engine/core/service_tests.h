@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/core/host_call_rates.h"
 #include "engine/core/questions.h"
 #include "engine/core/relay.h"
 #include "proto/analysis.pb.h"
@@ -20,7 +21,7 @@ class ServiceTests {
   // `channels` are all of the owner's in the span, and may be none.
   void Analyze(SpanId span, std::span<const Channel* const> channels, const StreamMaker& maker,
                const pb::Briefing& briefing, pb::HostReport& report);
-  void AddWishes(pb::Wishes& wishes) const;
+  void AddWishes(const HostCallRates& host, pb::Wishes& wishes) const;
 
  private:
   void Report(SpanId span, const Questions::Streams& streams, pb::HostReport& report) const;

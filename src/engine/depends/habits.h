@@ -38,6 +38,7 @@ class CallKind {
   bool IsLinked() const;
   // Whether more marks may yet give it a margin.
   bool IsUndecided() const;
+  bool HasLostMarks() const { return lost_ > won_; }
   // Halves the counts of marks, so that a kind which has failed is tried again.
   void FadeMarks();
 

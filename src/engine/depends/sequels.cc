@@ -91,6 +91,23 @@ void Bet(LinkedCall& call, std::span<const LinkedCall> calls) {
               .marked = call.coin.marked};
 }
 
+Obstacle ObstacleOf(const LinkedCall& call, std::span<const LinkedCall> calls) {
+  if (call.passes) return Obstacle::kNone;
+  if (call.row.answered < call.row.replied || call.row.witness == Witness::kIgnored)
+    return Obstacle::kAnsweredFirst;
+  if (call.hold_needed <= kUsualHoldUs && call.habit->kind(call.kind).HasLostMarks())
+    return Obstacle::kWentOn;
+  Obstacle obstacle = Obstacle::kLongWork;
+  for (const LinkedCall& other : calls) {
+    if (IsPieceOf(other, call) || other.row.replied <= call.row.replied ||
+        other.row.replied > call.row.answered)
+      continue;
+    if (other.row.called < call.row.replied) return Obstacle::kParallelCall;
+    obstacle = Obstacle::kLaterCalls;
+  }
+  return obstacle;
+}
+
 }  // namespace
 
 void JudgeRequest(std::span<LinkedCall> calls) {
@@ -98,6 +115,7 @@ void JudgeRequest(std::span<LinkedCall> calls) {
     call.kind = KindOf(call, calls);
     call.hold_needed = HoldNeeded(call, calls);
     Bet(call, calls);
+    call.obstacle = ObstacleOf(call, calls);
   }
 }
 

@@ -11,6 +11,7 @@
 #include <span>
 
 #include "engine/depends/habits.h"
+#include "engine/depends/obstacle.h"
 #include "engine/span/call_trace.h"
 
 namespace ripplemap {
@@ -44,6 +45,7 @@ struct LinkedCall {
   bool passes = false;       // it is prompt or traced, holds can test its kind, and its own hold didn't fail
   bool wants_marks = false;  // its kind has no margin, but more marks may give it one
   StepBet bet;
+  Obstacle obstacle = Obstacle::kNone;  // why it doesn't pass. It is only for operators
 
   bool linked() const { return row.witness >= Witness::kLinked; }
 };

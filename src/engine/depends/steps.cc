@@ -11,18 +11,7 @@
 namespace ripplemap {
 namespace {
 
-constexpr double kLostAt = -6;
 constexpr size_t kMostChains = 64;  // from one origin
-constexpr uint64_t kPromptToOpen = 3;
-// A test takes about this many prompt ways, with one in 50 held at each step.
-constexpr double kWaysToProve = 600;
-// Marks on a busy call are mostly wasted on a rare chain. So one that would take longer than this gets none
-// until it has had half of those ways.
-constexpr Micros kQuickTest = kHour;
-// An older test that has had ample ways gets marks only while it is on course to end within a day. A lost one
-// begins again at this age.
-constexpr Micros kYouthOfTest = 2 * kHour;
-constexpr uint64_t kAmpleWays = 3000;
 constexpr Micros kHalfLifeOfCounts = kHour;
 
 // Real runtimes' links join up to one call in 20 to the wrong request.
@@ -34,8 +23,9 @@ constexpr float kMostShareLinked = 0.01;
 
 }  // namespace
 
-void Steps::Step::Add(const pb::Tally& more) {
+void Steps::Step::Add(const pb::Tally& more, SpanId span) {
   if (more.cells().empty()) return;
+  tried = SpanStart(span);
   tally.Add(more);
   statistic = RippleStatistic(tally);
   if (!MarksAgree(tally)) statistic = std::min(statistic, 1.0);
@@ -55,10 +45,13 @@ const Steps::Step& Steps::Chain::Weakest() const {
 bool Steps::Chain::HasBets() const { return std::ranges::any_of(steps, &Step::HasBets); }
 
 void Steps::Add(const pb::Evidence& evidence, SpanId span) {
-  Origin& origin = origins_[ToOf(evidence.claim())];
+  Origin& origin =
+      origins_.try_emplace(ToOf(evidence.claim()), Origin{.found = SpanStart(span)}).first->second;
   const pb::Evidence::Links& links = evidence.links();
   origin.calls += static_cast<float>(links.calls());
   origin.ignored += static_cast<float>(links.ignored());
+  for (int i = 1; i < std::min<int>(links.hindered_size(), kObstaclesOfCall); ++i)
+    origin.hindered[i] += static_cast<float>(links.hindered(i));
   if (origin.settled) return;
   Through through;
   for (const pb::Evidence::Step& step : evidence.steps()) through.push_back(step.service());
@@ -67,8 +60,8 @@ void Steps::Add(const pb::Evidence& evidence, SpanId span) {
   if (chain.prompt < kPromptToOpen && !chain.HasBets()) chain.began = SpanStart(span);
   const bool had_bets = chain.HasBets();
   chain.steps.resize(through.size() + 1);
-  chain.steps[0].Add(evidence.tally());
-  for (int i = 0; i < evidence.steps_size(); ++i) chain.steps[i + 1].Add(evidence.steps(i).tally());
+  chain.steps[0].Add(evidence.tally(), span);
+  for (int i = 0; i < evidence.steps_size(); ++i) chain.steps[i + 1].Add(evidence.steps(i).tally(), span);
   chain.linked += static_cast<float>(links.linked());
   chain.prompt += links.prompt();
   opened_ += chain.HasBets() && !had_bets ? 1 : 0;
@@ -80,10 +73,11 @@ uint32_t Steps::Review(Micros now, Micros life) {
   for (auto& [id, origin] : origins_) {
     origin.calls *= kept;
     origin.ignored *= kept;
+    for (float& count : origin.hindered) count *= kept;
     for (auto& [through, chain] : origin.chains) {
       chain.linked *= kept;
       if (std::abs(now - chain.began) > (chain.Weakest().statistic < kLostAt ? kYouthOfTest : life))
-        chain = {.steps = std::vector<Step>(chain.steps.size()), .began = now, .linked = chain.linked};
+        chain.BeginAgain(now);
     }
     std::erase_if(origin.chains, [&](const auto& entry) {
       const Chain& chain = entry.second;
@@ -140,28 +134,6 @@ std::optional<pb::TestRecord::Part> Steps::Nearest(ServiceId origin) const {
       best = &chain.Weakest();
   }
   return best == nullptr ? std::nullopt : std::optional(best->Stored());
-}
-
-void Steps::AddNeeds(ServiceId top, double threshold, Micros now, Needs& needs) const {
-  for (const auto& [id, origin] : origins_) {
-    for (const auto& [through, chain] : origin.chains) {
-      const auto age = static_cast<double>(now - chain.began);
-      const auto ways = static_cast<double>(chain.prompt);
-      const bool is_young = age < kYouthOfTest || chain.prompt < kAmpleWays;
-      if (chain.prompt < kPromptToOpen || ways < kWaysToProve * age / kDay ||
-          chain.Weakest().statistic < (is_young ? kLostAt : threshold * age / kDay))
-        continue;
-      const bool is_due = ways >= kWaysToProve * std::min(age / kQuickTest, 0.5);
-      // While some step can't be held at all, marks on the others are wasted.
-      const bool is_blocked = ways >= kWaysToProve / 4 && !std::ranges::all_of(chain.steps, &Step::HasBets);
-      for (size_t i = 0; i < chain.steps.size(); ++i) {
-        const Step& step = chain.steps[i];
-        std::set<ServiceId>& callees = needs[i < through.size() ? through[i] : top];
-        if (is_due && step.statistic < threshold && !(is_blocked && step.HasBets()))
-          callees.insert(i == 0 ? id : through[i - 1]);
-      }
-    }
-  }
 }
 
 std::optional<Steps::Trace> Steps::TraceOf(ServiceId id, const Origin& origin) const {

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <array>
 #include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "engine/depends/obstacle.h"
 #include "engine/stats/tally.h"
 #include "proto/analysis.pb.h"
 
@@ -31,8 +35,37 @@ class Steps {
 
     friend bool operator==(const Trace&, const Trace&) = default;
   };
+  // What the open chains need of one step, as in pb::Briefing::OpenStep.
+  struct Need {
+    double chance = 0;
+    double worth = 0;
+    bool asked = false;
+
+    friend bool operator==(const Need&, const Need&) = default;
+  };
   // The services that must be followed, each with the callees whose replies must be held.
-  using Needs = std::map<ServiceId, std::set<ServiceId>>;
+  using Needs = std::map<ServiceId, std::map<ServiceId, Need>>;
+  struct Market {
+    ServiceId top = kNoService;  // this service
+    double threshold = 0;
+    Micros now = 0;
+    const std::set<ServiceId>& asked;  // the origins whose tests an operator waits for
+    absl::FunctionRef<bool(ServiceId)> is_exempt;
+  };
+  // As pb::OpenTest.
+  struct Progress {
+    ServiceId origin = kNoService;
+    Through through;
+    uint32_t step = 0;
+    uint32_t holds = 0;
+    double statistic = 0;
+    double seconds_left = 0;
+    double ways_per_s = 0;
+    Obstacle obstacle = Obstacle::kNone;
+    bool asked = false;
+
+    friend bool operator==(const Progress&, const Progress&) = default;
+  };
 
   // One instance's bets and counts of one span.
   void Add(const pb::Evidence& evidence, SpanId span);
@@ -42,6 +75,8 @@ class Steps {
   // The origin's tests end, and none opens until Restart().
   void Settle(ServiceId origin);
   void Restart(ServiceId origin);
+  // Those of the origin's tests that are lost, or have had no bet, begin again now.
+  void Retry(ServiceId origin, double threshold, Micros now);
 
   // Those that have tests, in rising order.
   std::vector<ServiceId> Origins() const;
@@ -50,22 +85,35 @@ class Steps {
   std::optional<Proof> Prove(ServiceId origin, double threshold) const;
   // The weakest step of the chain that is nearest to a proof, if any bets were made.
   std::optional<pb::TestRecord::Part> Nearest(ServiceId origin) const;
-  // Adds what the open tests need. `top` is this service.
-  void AddNeeds(ServiceId top, double threshold, Micros now, Needs& needs) const;
+  bool IsSettled(ServiceId origin) const { return Find(origin).settled; }
+  // Adds what the open tests need.
+  void AddNeeds(const Market& market, Needs& needs) const;
+  // Of the origins that are not settled, in rising order.
+  std::vector<Progress> OpenTests(const Market& market) const;
   // What the links show of the origins that are not settled, in rising order.
   std::vector<Trace> Traces() const;
 
   void serialize(auto& archive) { archive(origins_, opened_, faded_); }
 
  private:
+  static constexpr double kLostAt = -6;
+  static constexpr uint64_t kPromptToOpen = 3;
+  // An older test that has had ample ways gets marks only while it is on course to end within a day. A lost
+  // one begins again at this age.
+  static constexpr Micros kYouthOfTest = 2 * kHour;
+  static constexpr uint64_t kAmpleWays = 3000;
+
   struct Step {
     Tally tally;
     double statistic = 0;
+    Micros tried = 0;  // when it last had a bet
 
-    void Add(const pb::Tally& more);
+    void Add(const pb::Tally& more, SpanId span);
+    uint32_t Marks() const;
+    double MarksLeft(double threshold) const;
     bool HasBets() const { return !tally.empty(); }
     pb::TestRecord::Part Stored() const;
-    void serialize(auto& archive) { archive(tally, statistic); }
+    void serialize(auto& archive) { archive(tally, statistic, tried); }
   };
   struct Chain {
     std::vector<Step> steps;  // from the bottom
@@ -75,18 +123,33 @@ class Steps {
 
     const Step& Weakest() const;
     bool HasBets() const;
+    void BeginAgain(Micros now) {
+      *this = {.steps = std::vector<Step>(steps.size()), .began = now, .linked = linked};
+    }
+    double WaysPerSecond(Micros now) const;
+    bool IsRare(Micros now) const;
+    bool IsLost(double threshold, Micros now) const;
+    bool IsStalled(const Step& step, double threshold, Micros now) const;
+    double SecondsLeft(const Step& step, double threshold, Micros now, bool asked) const;
     void serialize(auto& archive) { archive(steps, began, linked, prompt); }
   };
   struct Origin {
     std::map<Through, Chain> chains;
     bool settled = false;
+    Micros found = 0;  // when links first showed it, or an operator last asked
     // Of the direct calls to it. They fade.
     float calls = 0;
     float ignored = 0;
+    std::array<float, kObstaclesOfCall> hindered{};
 
-    void serialize(auto& archive) { archive(chains, settled, calls, ignored); }
+    Obstacle MainObstacle() const;
+    void serialize(auto& archive) { archive(chains, settled, found, calls, ignored, hindered); }
   };
 
+  static void AddNeedsOf(ServiceId origin, const Through& through, const Chain& chain, const Market& market,
+                         Needs& needs);
+  static Progress ProgressOf(ServiceId origin, const Through& through, const Chain& chain,
+                             const Market& market);
   const Origin& Find(ServiceId origin) const;
   std::optional<Trace> TraceOf(ServiceId id, const Origin& origin) const;
 

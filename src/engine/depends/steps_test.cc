@@ -105,29 +105,85 @@ pb::Evidence Links(ServiceId origin, uint32_t linked, uint32_t calls, ServiceId 
   return evidence;
 }
 
-Steps::Needs NeedsOf(const Steps& steps, Micros now) {
+const std::set<ServiceId> kNotAsked;
+const std::set<ServiceId> kAsked = {kBelow};
+bool IsNever(ServiceId /*service*/) { return false; }
+bool IsBelow(ServiceId service) { return service == kBelow; }
+
+Steps::Market MarketAt(Micros now, const std::set<ServiceId>& asked = kNotAsked,
+                       bool (&is_exempt)(ServiceId) = IsNever) {
+  return {.top = 0, .threshold = 14, .now = now, .asked = asked, .is_exempt = is_exempt};
+}
+
+Steps::Needs NeedsOf(const Steps& steps, const Steps::Market& market) {
   Steps::Needs needs;
-  steps.AddNeeds(0, 14, now, needs);
+  steps.AddNeeds(market, needs);
   return needs;
 }
 
+using Held = std::map<ServiceId, std::set<ServiceId>>;
+Held HeldAt(const Steps& steps, Micros now) {
+  Held held;
+  for (const auto& [caller, callees] : NeedsOf(steps, MarketAt(now))) {
+    held[caller];
+    for (const auto& [callee, need] : callees) held[caller].insert(callee);
+  }
+  return held;
+}
+
 TEST(Steps, LinksOpenATestWhoseUnfinishedStepsGetMarks) {
+  constexpr Micros kLater = 64 * kMinute;
   Steps steps;
   steps.Add(Links(kBelow, 5, 0, kCallee), 0);
-  EXPECT_EQ(NeedsOf(steps, 0), (Steps::Needs{{0, {kCallee}}, {kCallee, {kBelow}}}));
+  EXPECT_EQ(HeldAt(steps, 0), (Held{{0, {kCallee}}, {kCallee, {kBelow}}}));
+  EXPECT_TRUE(NeedsOf(steps, MarketAt(0, kNotAsked, IsBelow)).empty());
   EXPECT_EQ(steps.Review(0, kDay), 0);
-  EXPECT_EQ(NeedsOf(steps, 5 * kMinute), (Steps::Needs{{0, {}}, {kCallee, {}}})) << "it is too rare so far";
-  EXPECT_TRUE(NeedsOf(steps, kHour).empty());
+  EXPECT_TRUE(HeldAt(steps, kLater).empty()) << "it is too rare";
   steps.Add(Links(kBelow, 5000, 0, kCallee), 0);
   steps.Add(BetsOn(TallyOf(1, 0, 15), {{}}), 0);
-  EXPECT_EQ(NeedsOf(steps, kHour), (Steps::Needs{{0, {kCallee}}, {kCallee, {}}}))
-      << "a step has had no trial";
+  EXPECT_EQ(HeldAt(steps, kLater), (Held{{0, {kCallee}}, {kCallee, {}}})) << "a step has had no trial";
+  EXPECT_TRUE(HeldAt(steps, kLater + 5 * kMinute).empty()) << "so it is tried only now and then";
   steps.Add(BetsOn({}, {TallyOf(6, 0, 90)}), 0);
-  EXPECT_EQ(NeedsOf(steps, kHour), (Steps::Needs{{0, {}}, {kCallee, {kBelow}}}));
-  EXPECT_TRUE(NeedsOf(steps, 12 * kHour).empty());
+  EXPECT_EQ(HeldAt(steps, kLater), (Held{{0, {}}, {kCallee, {kBelow}}}));
+  EXPECT_TRUE(HeldAt(steps, 12 * kHour).empty());
   steps.Settle(kBelow);
   steps.Add(Links(kBelow, 5, 0, kCallee), 0);
-  EXPECT_TRUE(NeedsOf(steps, 0).empty());
+  EXPECT_TRUE(HeldAt(steps, 0).empty());
+}
+
+TEST(Steps, ABusyChainAsksForAsFewMarksAsAQuietOneUnlessAnOperatorWaits) {
+  const auto marks_per_s = [](uint32_t ways, const std::set<ServiceId>& asked) {
+    Steps steps;
+    steps.Add(Links(kBelow, ways, ways), 0);
+    return NeedsOf(steps, MarketAt(kSpanLength, asked)).at(0).at(kBelow).chance * ways / 5;
+  };
+  EXPECT_DOUBLE_EQ(marks_per_s(50'000, kNotAsked), marks_per_s(500, kNotAsked));
+  EXPECT_GT(marks_per_s(500, kAsked), 3 * marks_per_s(500, kNotAsked));
+  EXPECT_DOUBLE_EQ(marks_per_s(5, kAsked), 0.02);
+}
+
+TEST(Steps, AnOpenTestTellsItsProgressOrItsObstacle) {
+  Steps steps;
+  const auto test_at = [&](Micros now) { return steps.OpenTests(MarketAt(now)).at(0); };
+  pb::Evidence calls = Links(kBelow, 0, 100);
+  steps.Add(calls, 0);
+  EXPECT_EQ(test_at(kSpanLength).obstacle, Obstacle::kNone);
+  EXPECT_EQ(test_at(5 * kMinute).obstacle, Obstacle::kRare);
+  calls.mutable_links()->mutable_hindered()->Resize(kObstaclesOfCall, 0);
+  calls.mutable_links()->set_hindered(static_cast<int>(Obstacle::kParallelCall), 95);
+  for (SpanId span = 1; span < 4; ++span) steps.Add(calls, span);
+  EXPECT_EQ(test_at(kMinute).obstacle, Obstacle::kParallelCall);
+
+  steps.Add(Links(kBelow, 1000, 1000), 0);
+  steps.Add(BetsOn(TallyOf(2, 0, 30)), SpanOf(kMinute));
+  EXPECT_EQ(test_at(kMinute).obstacle, Obstacle::kNone);
+  EXPECT_EQ(test_at(kMinute).holds, 2);
+  EXPECT_NEAR(test_at(kMinute).seconds_left, 150, 60);
+  EXPECT_EQ(test_at(5 * kMinute).obstacle, Obstacle::kNoHolds);
+  steps.Add(BetsOn(TallyOf(0, 100, 1500)), SpanOf(5 * kMinute));
+  EXPECT_EQ(test_at(5 * kMinute).obstacle, Obstacle::kWentOn);
+  steps.Retry(kBelow, 14, 5 * kMinute);
+  EXPECT_EQ(test_at(5 * kMinute).holds, 0);
 }
 
 TEST(Steps, AChainIsTracedWhileItHasMoreThanStrayCalls) {

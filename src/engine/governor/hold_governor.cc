@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <functional>
 
 #include "engine/budget/trial.h"
@@ -15,6 +16,7 @@ void HoldGovernor::AddProbe(Micros asked, Micros held) {
 
 void HoldGovernor::AddRequest(Micros asked, Micros held) {
   AddProbe(asked, held);
+  ++current_.holds;
   longest_hold_ = std::max(longest_hold_, held);
 }
 
@@ -35,14 +37,12 @@ void HoldGovernor::EndPeriod() {
   if (periods_.size() > kWindowPeriods) periods_.pop_front();
   keep_awake_for_ = current_.worst >= kDrowsy ? kKeepAwakeFor : keep_awake_for_ - kPeriod;
   verdict_.keep_awake = keep_awake_for_ > 0;
+  Pace();
   current_ = {};
 
   std::array<Period, kForgivenPeriods + 1> worst;
   std::ranges::partial_sort_copy(periods_, worst, std::greater(), &Period::worst, &Period::worst);
   verdict_.room = std::max<Micros>(kHoldLimitUs - kSpare - worst.back().worst, kLeastRoom);
-  verdict_.spare_share = ShareOfTrials();
-  verdict_.share =
-      std::min(2 * verdict_.spare_share, 1.0);  // open tests give way only once the rest are halved
   if (silent_periods_ == kSilentPeriods) {
     verdict_.state = State::kLineSilent;
   } else if (rest_.passed < rest_.length) {
@@ -66,15 +66,20 @@ bool HoldGovernor::StallsTooOften() const {
   return stalls > kForgivenPeriods && stalls * kReleasesForEachStall >= releases;
 }
 
-double HoldGovernor::ShareOfTrials() const {
-  double releases = 0;
-  double late = 0;
-  for (const Period& period : periods_) {
-    releases += static_cast<double>(period.releases);
-    late += period.worst > kLate ? 1 : 0;
-  }
-  const double forgiven = std::max(1.0, releases / kReleasesForEachLate);
-  return late <= forgiven ? 1 : std::max(forgiven / late, kLeastShare);
+void HoldGovernor::Pace() {
+  constexpr double kKept = 1 - double{kPeriod} / kMemoryOfLateness;
+  releases_ = kKept * releases_ + static_cast<double>(current_.releases);
+  late_ = kKept * late_ + (current_.worst > kLate ? 1 : 0);
+  // One stall says little of the next.
+  const double risk = kOverrunsForEachLate * std::max(late_ - 1, 0.0) / std::max(releases_, 1.0);
+  const double allowed = risk > 0 ? kOverrunsAnHour * kPeriod / kHour / risk : 0;
+  holds_ahead_ = std::max(holds_ahead_ + static_cast<double>(current_.holds) - allowed, 0.0);
+  if (risk == 0) holds_ahead_ *= kKept;
+  const auto share_beyond = [overruns = risk * holds_ahead_](double free, double least) {
+    return std::clamp(std::exp2((free - overruns) / kOverrunsToHalve), least, 1.0);
+  };
+  verdict_.spare_share = share_beyond(kOverrunsAtOnce, kLeastSpareShare);
+  verdict_.share = share_beyond(kOverrunsOfTheRest, kLeastShare);
 }
 
 }  // namespace ripplemap

@@ -19,7 +19,9 @@ namespace ripplemap {
 //   made too short to prove anything. Stalls that leave no room for that refuse the host, but only while they
 //   come close together, or catch a real share of what crosses the line.
 // - Stalls are too rare to be foreseen from other stalls, but a host that has them is far more often a little
-//   late. Such a host makes fewer trials, and those that no open test needs go first.
+//   late. That gives each hold's risk of an overrun, and the host paces its holds so that the risks add up to
+//   few overruns an hour. The rules that yield, which make most of the holds and gain least by each, are
+//   thinned first. So a host that makes few holds is never thinned.
 // - A hold that did last over 5 ms rests the host, and for longer each time that it happens again soon. So
 // the
 //   rests alone bound the number of overruns, whatever the other rules do.
@@ -35,10 +37,17 @@ class HoldGovernor {
   static constexpr size_t kBurstPeriods = 10;
   static constexpr uint64_t kReleasesForEachStall = 200;
   static constexpr Micros kLate = kMillisecond;
-  static constexpr double kReleasesForEachLate = 360;
-  static constexpr Micros kDrowsy = 500;  // a release this late begins or prolongs the keeping awake
+  static constexpr double kOverrunsForEachLate = 0.3;
+  static constexpr Micros kMemoryOfLateness = 4 * kMinute;
+  // These were fitted in the simulator. They count the overruns that holds are expected to make.
+  static constexpr double kOverrunsAnHour = 1;
+  static constexpr double kOverrunsAtOnce = 0.2;  // beyond that pace, before the rules that yield are thinned
+  static constexpr double kOverrunsToHalve = 0.1;  // their share
+  static constexpr double kOverrunsOfTheRest = 2;  // before the others are thinned
+  static constexpr Micros kDrowsy = 500;           // a release this late begins or prolongs the keeping awake
   static constexpr Micros kKeepAwakeFor = 10 * kMinute;
-  static constexpr double kLeastShare = 1.0 / 8;
+  static constexpr double kLeastShare = 1.0 / 4;
+  static constexpr double kLeastSpareShare = 1.0 / 256;
   static constexpr Micros kSpare = 250;  // for the stack's queues after the line
   // In simulation, holds of up to 1.5 ms proved two thirds of the `depends`, and those of 1 ms none.
   static constexpr Micros kLeastRoom = 1500;
@@ -79,14 +88,18 @@ class HoldGovernor {
   struct Period {
     Micros worst = 0;
     uint64_t releases = 0;
+    uint64_t holds = 0;
   };
   bool StallsTooOften() const;
-  double ShareOfTrials() const;
+  void Pace();
 
   Period current_;
   std::deque<Period> periods_;
   int silent_periods_ = 0;
   Micros keep_awake_for_ = 0;
+  double releases_ = 0;  // these two fade
+  double late_ = 0;
+  double holds_ahead_ = 0;  // of the pace
   Rest rest_;
   Verdict verdict_;
   Micros longest_hold_ = 0;

@@ -10,6 +10,7 @@
 #include "engine/budget/budget.h"
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
+#include "engine/depends/obstacle.h"
 #include "engine/mapper/common/rounding.h"
 #include "engine/mapper/common/timestamps.h"
 #include "engine/mapper/gains/dependencies.h"
@@ -26,6 +27,7 @@ constexpr uint32_t kCoarsestTickUs = 2000;
 struct Diagnosis {
   std::string reason;
   std::string remedy;
+  Obstacle obstacle = Obstacle::kNone;  // if it also bears on the tests of waits
 };
 
 Diagnosis Diagnose(const Identities::Doubt& doubt, const Catalog& catalog) {
@@ -57,21 +59,24 @@ std::optional<Diagnosis> DiagnoseLeases(const MapSources& sources, ServiceId ser
   if (workload->has_budget_ppm() && workload->budget_ppm() == 0) {
     return Diagnosis{
         fmt::format("its source, {}, has it exempt", workload->source()),
-        "Its annotation or its rule says so. The system's namespaces and Ripplemap's own stay exempt."};
+        "Its annotation or its rule says so. The system's namespaces and Ripplemap's own stay exempt.",
+        Obstacle::kExempt};
   }
   if (const std::string_view doubt = catalog.WhyUnvouched(service); !doubt.empty()) {
     return Diagnosis{fmt::format("its source, {}, can't vouch for it: {}", workload->source(), doubt),
-                     "Its tests go on once the source is back. Look for that in `ripplemap status`."};
+                     "Its tests go on once the source is back. Look for that in `ripplemap status`.",
+                     Obstacle::kIdentity};
   }
   if (catalog.HostsOf(service).empty())
-    return Diagnosis{"it has no instance now", "It is tested while it runs."};
+    return Diagnosis{"it has no instance now", "It is tested while it runs.", Obstacle::kNoRecords};
   if (!IsOnlyWatched(sources.policy, catalog, service)) return std::nullopt;
   return Diagnosis{WhyOnlyWatched(*workload),
-                   "Allow holds with `ripplemap budget NAME full`, or by a rule or an annotation."};
+                   "Allow holds with `ripplemap budget NAME full`, or by a rule or an annotation.",
+                   Obstacle::kOnlyWatched};
 }
 
 // `busiest` is the highest rate of requests over the network at one instance.
-Diagnosis DiagnoseFewRequests(const MapSources& sources, ServiceId service, double busiest) {
+std::optional<Diagnosis> DiagnoseFewRequests(const MapSources& sources, ServiceId service, double busiest) {
   bool calls = false;
   bool takes_requests = false;
   double over_unix = 0;
@@ -83,24 +88,23 @@ Diagnosis DiagnoseFewRequests(const MapSources& sources, ServiceId service, doub
       if (key.service == service && !key.path.empty()) over_unix += flow.requests.per_s();
     }
   }
-  if (over_unix > busiest) {
-    return {"its requests come over a Unix socket, where none can be delayed and no answer is timed",
-            "Have its clients call a TCP port of it, even on loopback, and list that port."};
-  }
-  if (calls && !takes_requests) {
-    return {"no request to it is recorded, as for a worker, so what it waits for can't be shown",
-            "None is needed for its calls, which can be proved from its callees' budgets."};
-  }
-  return {"it gets too few requests for one to be delayed within its budget",
-          "More traffic. Calls that it waits for can still be proved from its callees' budgets."};
+  // A worker, or a server behind a Unix socket, is tested by holds on its callees' replies.
+  if (over_unix > busiest || (calls && !takes_requests)) return std::nullopt;
+  return Diagnosis{"it gets too few requests for one to be delayed within its budget",
+                   "More traffic. Calls that it waits for can still be proved from its callees' budgets.",
+                   Obstacle::kQuietCallee};
 }
 
 std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId service) {
-  if (const Identities::Doubt* doubt = sources.identities.DoubtOf(service, sources.now))
-    return Diagnose(*doubt, sources.catalog);
+  if (const Identities::Doubt* doubt = sources.identities.DoubtOf(service, sources.now)) {
+    Diagnosis diagnosis = Diagnose(*doubt, sources.catalog);
+    if (doubt->what().kind() != pb::IdentityDoubt::NEIGHBOUR) diagnosis.obstacle = Obstacle::kIdentity;
+    return diagnosis;
+  }
   if (std::optional<Diagnosis> why = DiagnoseLeases(sources, service)) return why;
   const uint32_t budget_ppm = BudgetOf(sources.policy, sources.catalog, service);
-  if (budget_ppm == 0) return Diagnosis{"an operator has exempted it", "Give it a budget."};
+  if (budget_ppm == 0)
+    return Diagnosis{"an operator has exempted it", "Give it a budget.", Obstacle::kExempt};
   bool reporting = false;
   bool has_messages = false;
   bool timed = false;
@@ -126,25 +130,26 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   const auto is_agentless = [&](HostId id) { return sources.catalog.host(id).agentless(); };
   if (!reporting && !hosts.empty() && std::ranges::all_of(hosts, is_agentless)) {
     return Diagnosis{"its hosts have no agent, so its own calls are not recorded",
-                     "None is needed for the calls to it. Export its hosts' flows, or declare its calls."};
+                     "None is needed for the calls to it. Export its hosts' flows, or declare its calls.",
+                     Obstacle::kNoRecords};
   }
   if (!reporting)
-    return Diagnosis{"no complete records come from its hosts",
-                     "Check their agents with `ripplemap status`."};
+    return Diagnosis{"no complete records come from its hosts", "Check their agents with `ripplemap status`.",
+                     Obstacle::kNoRecords};
   if (!has_messages) {
     return Diagnosis{
         "flow records show neither which program made a call nor when an answer left, so its calls are "
         "at most proved as `drives`, and what it depends on is unknown",
-        "Run the agent on its hosts with its default sensor."};
+        "Run the agent on its hosts with its default sensor.", Obstacle::kNoRecords};
   }
   if (!timed) {
     return Diagnosis{"its hosts' timestamps are too coarse to show a delay",
-                     "Run the agent on them with its default sensor."};
+                     "Run the agent on them with its default sensor.", Obstacle::kNoRecords};
   }
   if (!names_callers) {
     return Diagnosis{
         "its hosts' records don't say which program made a call, so its calls are at most proved as `drives`",
-        "Run the agent on them with its default sensor."};
+        "Run the agent on them with its default sensor.", Obstacle::kNoRecords};
   }
   // With less, minutes may well pass without a trial.
   constexpr double kSureHoldsAMinute = 10;
@@ -156,7 +161,8 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
         "on their hosts are never delayed",
         "Give it a client on another host, or stop those calls, and list any proxy beside it as a service. "
         "Calls "
-        "that it waits for can still be proved from its callees' budgets."};
+        "that it waits for can still be proved from its callees' budgets.",
+        Obstacle::kOwnClients};
   }
   if (never_held && holds_a_minute >= kSureHoldsAMinute) {
     return Diagnosis{
@@ -255,6 +261,7 @@ void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
     untested.set_service(name);
     untested.set_reason(why->reason);
     untested.set_remedy(why->remedy);
+    if (why->obstacle != Obstacle::kNone) untested.set_obstacle(std::string(NameOf(why->obstacle)));
     const bool unvouched =
         sources.catalog.WorkloadOf(service) != nullptr && !sources.catalog.WhyUnvouched(service).empty();
     if (unvouched || sources.identities.DoubtOf(service, sources.now) != nullptr)
@@ -331,6 +338,7 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
     ListClaims(sources, sources.claims, id, map);
     ListClaims(sources, sources.dependencies.claims(), id, map);
     sources.dependencies.ListTraces(sources.catalog, id, map);
+    sources.dependencies.open_tests().List(sources.catalog, id, map);
     ListUnexplained(sources, section, map);
     ListService(sources, id, map);
   } else {

@@ -113,11 +113,11 @@ TEST_F(Drawing, AHostIsYoungUntilItHasADayOfRecords) {
   EXPECT_FALSE(map_.young_hosts().contains("app"));
 }
 
-TEST_F(Drawing, ABusyServerOnAUnixSocketAndAWorkerAreNotCalledTooQuiet) {
+TEST_F(Drawing, ABusyServerOnAUnixSocketAndAWorkerAreNotCalledUntested) {
   flows_[kApp].emplace_back(CallsBy({kFront}, kSide)).set_path("/run/side.sock");
   Pass(3 * kMinute);
-  EXPECT_THAT(ReasonFor("side"), HasSubstr("Unix socket"));
-  EXPECT_THAT(ReasonFor("front"), HasSubstr("as for a worker"));
+  EXPECT_EQ(ReasonFor("side"), "");
+  EXPECT_EQ(ReasonFor("front"), "");
   EXPECT_THAT(ReasonFor("store"), HasSubstr("too few requests"));
 }
 

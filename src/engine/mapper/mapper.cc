@@ -235,6 +235,8 @@ struct Mapper::State {
       sections.Add(SectionOfService(service));
       pace.Ask(VersionPace::kLater);
     }
+    for (const ServiceId service : dependencies.open_tests().TakeAdvanced())
+      moved.insert(SectionOfService(service));
     for (const SectionKey section : inventory.TakeNews()) {
       sections.Add(section);
       pace.Ask(VersionPace::kSoon);
@@ -339,6 +341,7 @@ RoundResult Mapper::Decide(Micros now) {
   state.ReviewIfDue(now, result.tests);
   state.dependencies.Decide({.catalog = *state.catalog,
                              .heirs = *state.heirs,
+                             .policy = state.policy,
                              .inventory = state.inventory,
                              .identities = state.identities,
                              .now = now},

@@ -133,6 +133,10 @@ void FollowPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
     const auto [identity, period] = pending.back();
     pending.pop_back();
     const auto known = owners_.find(identity);
+    const auto is_unfollowed = [&](ServiceId id) {
+      return std::ranges::count(briefing.unfollowed(), id) > 0;
+    };
+    if (std::ranges::any_of(identity.first, is_unfollowed)) continue;
     if (known == owners_.end() || (periods.contains(identity) && periods[identity] <= period)) continue;
     periods[identity] = period;
     for (const auto& [server, seen] : known->second.unix_servers) pending.emplace_back(server, period);

@@ -28,7 +28,7 @@ class FollowPlanner {
   static constexpr uint32_t kMostOfHost = 10000;
   // Chains are found from rows. So a service whose tests need none is still followed: in every span while one
   // of its calls is this young, and then in one span of so many, which is the same on all hosts.
-  static constexpr SpanId kYouthOfCall = 20 * kMinute / kSpanLength;
+  static constexpr SpanId kYouthOfCall = 5 * kMinute / kSpanLength;
   static constexpr uint32_t kSpansForEachLook = 16;
 
   void Add(const HostSpan& span);

@@ -166,7 +166,10 @@ TEST_F(Shipping, ASettledServiceShipsSamplesButForALessonOrAnUnprovedCall) {
 TEST_F(Shipping, ASettledServiceThatWaitsKeepsItsRecordsForTheServicesAbove) {
   awaited_ = followed_ = true;
   Settle(kStock);
-  briefing_.add_open_steps(ClaimOf(kShop, ClaimKind::kDepends, kStock));
+  pb::Briefing::OpenStep& step = *briefing_.add_steps();
+  step.set_step(ClaimOf(kShop, ClaimKind::kDepends, kStock));
+  step.set_chance(0.01F);
+  step.set_worth(1);
   RunSpans(4, kBusy, {{1, kBusy}});
   for (int i = 0; i < kSpansForEachLesson; ++i) {
     RunSpan(kBusy, {{1, kBusy}});

@@ -199,7 +199,7 @@ class RouteTable {
   }
 
   void AddQuestions() {
-    Ask("why", "The edges from one service to another, with their history and evidence.",
+    Ask("why", "The state of a pair, and its edges with their history and evidence.",
         {Required("from", "The caller."), Required("to", "The callee."), kFormat}, pb::Why::descriptor(),
         [&control = control_](const Arguments& in, const Graph& graph) {
           return JsonOrCsv(in, query::ExplainPair(graph, in.Text("from"), in.Text("to"),
@@ -359,6 +359,18 @@ class RouteTable {
            });
       routes_.back().access = Access::kOperator;
     }
+    Read("ask-test",
+         "Gives the test of whether one service waits for another first call on the budgets, for 10 minutes. "
+         "`why` "
+         "shows how far it has come.",
+         {Required("from", "The service that may wait."), Required("to", "The one that it may wait for.")},
+         [&control](const Arguments& in) {
+           pb::SettingsChange change;
+           change.mutable_test()->set_from(in.Text("from"));
+           change.mutable_test()->set_to(in.Text("to"));
+           return control.ChangeSettings(change);
+         });
+    routes_.back().access = Access::kOperator;
     Read("retire", "Takes a joined host that is gone for good off the map, until its agent calls again.",
          {Required("host", "Its name.")}, [&control](const Arguments& in) {
            pb::SettingsChange change;

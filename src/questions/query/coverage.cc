@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "questions/query/outlook.h"
+#include "questions/query/pair_state.h"
 #include "questions/source/map_summary.h"
 
 namespace ripplemap::query {
@@ -31,6 +32,45 @@ void AddObstacles(const Graph& graph, pb::Coverage& coverage) {
   }
 }
 
+// Get it by Graph::Derived(), since it takes a look at every pair.
+struct PairCoverage {
+  explicit PairCoverage(const Graph& graph) {
+    const auto& states = graph.Derived<PairStates>();
+    for (const auto& [from, to] : states.Joined()) {
+      pb::PairState state = states.Of(from, to);
+      ++(*all.mutable_pair_counts())[state.state()];
+      if (state.state() == kBlocked) CountObstacle(state);
+      if (state.state() == kBlocked || state.state() == kTesting) *all.add_open_pairs() = std::move(state);
+    }
+    std::stable_partition(all.mutable_open_pairs()->pointer_begin(), all.mutable_open_pairs()->pointer_end(),
+                          [](const pb::PairState* state) { return state->state() == kBlocked; });
+    std::stable_sort(all.mutable_pair_obstacles()->begin(), all.mutable_pair_obstacles()->end(),
+                     [](const auto& a, const auto& b) { return a.count() > b.count(); });
+  }
+
+  void CountObstacle(const pb::PairState& state) {
+    auto& obstacles = *all.mutable_pair_obstacles();
+    const auto found = std::ranges::find(obstacles, state.obstacle(), &pb::Coverage::Obstacle::name);
+    pb::Coverage::Obstacle& obstacle = found == obstacles.end() ? *obstacles.Add() : *found;
+    obstacle.set_count(obstacle.count() + 1);
+    if (obstacle.count() > 1) return;
+    obstacle.set_name(state.obstacle());
+    obstacle.set_reason(state.reason());
+    obstacle.set_remedy(state.remedy());
+    obstacle.set_example(fmt::format("{} -> {}", state.from(), state.to()));
+  }
+
+  pb::Coverage all;  // with only its pairs
+};
+
+void AddPairs(const Graph& graph, size_t limit, pb::Coverage& coverage) {
+  const pb::Coverage& all = graph.Derived<PairCoverage>().all;
+  *coverage.mutable_pair_counts() = all.pair_counts();
+  *coverage.mutable_pair_obstacles() = all.pair_obstacles();
+  const auto listed = static_cast<int>(std::min<size_t>(limit, all.open_pairs_size()));
+  coverage.mutable_open_pairs()->Add(all.open_pairs().begin(), all.open_pairs().begin() + listed);
+}
+
 }  // namespace
 
 pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
@@ -45,6 +85,7 @@ pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
   coverage.set_stale(summary.stale_calls());
   if (summary.has_proved_share()) coverage.set_explained_share(summary.proved_share());
   AddObstacles(graph, coverage);
+  AddPairs(graph, limit, coverage);
 
   const auto is_gap = [](const Channel& channel) { return !channel.traffic->expected(); };
   pb::Unknowns unknowns = FindUnknowns(graph, {.unexplained = is_gap}, limit);

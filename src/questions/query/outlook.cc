@@ -3,12 +3,10 @@
 #include <algorithm>
 
 #include "engine/catalog/transport.h"
+#include "questions/query/pair_state.h"
 
 namespace ripplemap::query {
 namespace {
-
-// Below 50 requests a minute, one hold would be over an instance's 2%.
-constexpr double kFewestRequestsPerSecond = 50.0 / 60;
 
 // An instance may get all of its service's requests, so only the whole rate can rule holds out.
 bool CanHold(const Graph& graph, ServiceId id) {
@@ -19,27 +17,30 @@ bool CanHold(const Graph& graph, ServiceId id) {
 }  // namespace
 
 Outlook OutlookOf(const Graph& graph, const Channel& channel) {
-  if (channel.to == kNoService) return {"the server is not in the catalog", "add the server to the catalog"};
+  if (channel.to == kNoService) return {"the server is not in the catalog", "Add the server to the catalog."};
   if (channel.traffic->host().empty())
-    return {"the client is not in the catalog", "add the client to the catalog and run an agent on it"};
+    return {"the client is not in the catalog", "Add the client to the catalog, and run an agent on it."};
   if (channel.host != kNoHost && graph.IsUnheard(channel.host))
-    return {"the client's host sends no records", "run an agent on the client's host"};
+    return {"the client's host sends no records", "Run an agent on the client's host."};
   if (channel.IsFromNoService())
-    return {"the client is not a service", "if it should be one, add it with `ripplemap catalog discover`"};
+    return {"the client is not a service", "If it should be one, add it with `ripplemap catalog discover`."};
   if (channel.doubt != pb::CONFIRMED)
-    return {"the records leave the call in doubt", "see each entry's remedy; a doubt proves nothing"};
-  if (channel.traffic->transport() == kUnix)
-    return {"calls over Unix sockets are not tested", "none is needed to list them"};
+    return {"the records leave the call in doubt", "See each entry's remedy."};
   if (channel.from == channel.to)
-    return {"a service's calls to itself are not tested", "none is needed to list them"};
+    return {"a service's calls to itself are not tested", "They are listed all the same."};
   if (channel.from == kNoService && !channel.traffic->owner().empty())
-    return {"several services may be the caller", "run them as separate processes"};
+    return {"several services may be the caller", "Run them as separate processes."};
+  if (channel.traffic->transport() == kUnix) {
+    if (!graph.Callees(channel.to).empty()) return {.remedy = "Let testing go on."};
+    return {"nothing can be held on a Unix socket, and the server makes no call that can be",
+            "Have the client call a TCP port, even on loopback, and list that port."};
+  }
   const auto can_hold = [&](ServiceId id) { return CanHold(graph, id); };
   if (!can_hold(channel.to) && std::ranges::none_of(channel.clients, can_hold)) {
     return {"neither end can be tested",
-            "one end needs 50 requests a minute, an agent that can hold them, and a budget"};
+            "One end needs 50 requests a minute, an agent that can hold them, and a budget."};
   }
-  return {.remedy = "let testing go on"};
+  return {.remedy = "Let testing go on."};
 }
 
 }  // namespace ripplemap::query

@@ -9,6 +9,7 @@
 #include "questions/query/call_path.h"
 #include "questions/query/explanation.h"
 #include "questions/query/moment.h"
+#include "questions/query/pair_state.h"
 #include "questions/query/spread.h"
 #include "questions/query/suspects.h"
 #include "questions/query/unknowns.h"
@@ -19,8 +20,7 @@ namespace {
 using google::protobuf::Timestamp;
 
 // By Standing.
-constexpr const char* kCallVerdicts[] = {"The answers of {} wait for {}. ",
-                                         "No test has shown that {} waits for {}. ", "",
+constexpr const char* kCallVerdicts[] = {"The answers of {} wait for {}. ", "", "",
                                          "{} is seen to call {}, but no experiment has proved it yet. "};
 
 // `source` is an edge, its wait, a removal or a test.
@@ -139,9 +139,7 @@ std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
            "is no claim.";
   if (spread.BasisOf(from) == Basis::kInferred)
     return " A wait is inferred from other measured waits and the rates of the calls, which is no claim.";
-  if (spread.BasisOf(from) != Basis::kNoDelay) return "";
-  return " No delay passed: the answers leave before those calls end. Later requests can still queue behind "
-         "them.";
+  return spread.BasisOf(from) == Basis::kNoDelay ? " Later requests can still queue behind those calls." : "";
 }
 
 }  // namespace
@@ -154,6 +152,7 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
   why.set_version(graph.map().version());
   why.set_from(from);
   why.set_to(to);
+  *why.mutable_state() = StateOf(graph, a, b);
   for (const Arc& arc : graph.Outgoing(a)) {
     if (arc.other == b) *why.add_edges() = *arc.edge;
   }
@@ -186,10 +185,13 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
                                       ? fmt::format(" It is {} that calls {}.", to, from)
                                       : fmt::format(" {} also calls {}.", to, from));
   }
-  if (std::ranges::any_of(graph.map().catalog().declared(), [&](const auto& declared) {
-        return declared.from() == from && declared.to() == to;
-      }))
-    why.mutable_verdict()->append(" The catalog declares this call, which proves nothing.");
+  for (const pb::Catalog::DeclaredCall& declared : graph.map().catalog().declared()) {
+    if (declared.from() != from || declared.to() != to) continue;
+    why.mutable_verdict()->append(fmt::format(" The catalog declares this call{}, which proves nothing.",
+                                              declared.optional() ? " as optional" : ""));
+    if (!declared.note().empty())
+      why.mutable_verdict()->append(fmt::format(" Its note: {}", declared.note()));
+  }
   why.mutable_verdict()->append(Inference(graph, a, b));
   for (const pb::Edge& edge : why.edges()) {
     if (edge.has_why_no_gain())

@@ -16,6 +16,7 @@ Report Frame(const auto& answer) {
   return report;
 }
 
+Report Describe(const pb::PairState& state);
 Report Describe(const pb::Why& answer);
 Report Describe(const pb::Diff& answer);
 Report Describe(const pb::Coverage& answer);

@@ -63,6 +63,7 @@ pb::Map RatesOf(const pb::Map& section) {
   pb::Map rates;
   *rates.mutable_requests_per_s() = section.requests_per_s();
   *rates.mutable_request_ranges() = section.request_ranges();
+  *rates.mutable_open_tests() = section.open_tests();
   for (const pb::Edge& edge : section.edges()) {
     if (edge.kind() != "calls") continue;
     pb::Edge& call = *rates.add_edges();
@@ -84,6 +85,7 @@ void ApplyRates(const pb::Map& rates, pb::Map& section) {
     if (rates.request_ranges().contains(service))
       (*section.mutable_request_ranges())[service] = rates.request_ranges().at(service);
   }
+  *section.mutable_open_tests() = rates.open_tests();
   ApplyToEdges(rates, section);
   ApplyToSeenCalls(rates, section);
 }

@@ -98,14 +98,6 @@ void Dependencies::Add(const pb::Evidence& evidence, SpanId span) {
   services_[FromOf(evidence.claim())].dependent.Add(evidence, span);
 }
 
-void Dependencies::Brief(ServiceId id, pb::Briefing& briefing) const {
-  const auto callees = needs_.find(id);
-  if (callees == needs_.end()) return;
-  briefing.add_traced(id);
-  for (const ServiceId callee : callees->second)
-    briefing.add_open_steps(ClaimOf(id, ClaimKind::kDepends, callee));
-}
-
 void Dependencies::ListTraces(const Catalog& catalog, ServiceId from, pb::Map& map) const {
   const auto service = services_.find(from);
   if (service == services_.end() || catalog.service(from).retired()) return;
@@ -151,26 +143,25 @@ void Dependencies::Decide(const Sources& sources, std::vector<pb::TestRecord>& r
       if (!claim.has_removal()) services_[FromOf(key)].dependent.Reopen(ToOf(key), sources.now);
     }
   }
-  if (++rounds_ < next_review_) return;
+  const bool is_awaited = open_tests_.FollowPolicy(sources.policy, sources.catalog, sources.now);
+  if (++rounds_ < next_review_ && !is_awaited) return;
   next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
   calls_.Advance(sources.catalog, sources.now);
   for (auto& [id, service] : services_) ReviewService(id, service, sources, records);
   ReviewClaims(sources, records);
-  ReviewNeeds(sources.now);
+  std::map<ServiceId, Steps*> tests;
+  for (auto& [id, service] : services_) tests[id] = &service.dependent.steps();
+  open_tests_.Review({.catalog = sources.catalog,
+                      .policy = sources.policy,
+                      .calls = calls_,
+                      .threshold = Threshold(),
+                      .now = sources.now},
+                     tests);
   reviewed_ = sources.now;
 }
 
 double Dependencies::Threshold() const {
   return ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count);
-}
-
-void Dependencies::ReviewNeeds(Micros now) {
-  Steps::Needs needs;
-  for (const auto& [id, service] : services_) service.dependent.steps().AddNeeds(id, Threshold(), now, needs);
-  std::vector<std::pair<ServiceId, std::set<ServiceId>>> changed;
-  std::ranges::set_symmetric_difference(needs_, needs, std::back_inserter(changed));
-  for (const auto& [id, callees] : changed) newly_briefed_.insert(id);
-  needs_ = std::move(needs);
 }
 
 void Dependencies::ReviewService(ServiceId id, Service& service, const Sources& sources,

@@ -10,6 +10,7 @@
 #include "engine/mapper/gains/call_graph.h"
 #include "engine/mapper/gains/dependent.h"
 #include "engine/mapper/gains/gain_flow.h"
+#include "engine/mapper/gains/open_tests.h"
 #include "engine/mapper/mapper.h"
 #include "engine/mapper/seen/heirs.h"
 #include "engine/mapper/seen/inventory.h"
@@ -23,6 +24,7 @@ class Dependencies {
   struct Sources {
     const Catalog& catalog;
     const Heirs& heirs;
+    const pb::Policy& policy;
     const Inventory& inventory;
     const Identities& identities;
     Micros now = 0;
@@ -41,10 +43,8 @@ class Dependencies {
   // Draws conclusions.
   void Decide(const Sources& sources, std::vector<pb::TestRecord>& records);
 
-  // Adds what the analyzers of the service's hosts are to know.
-  void Brief(ServiceId id, pb::Briefing& briefing) const;
-  // The services for which that has changed since the last call.
-  absl::btree_set<ServiceId> TakeNewlyBriefed() { return std::exchange(newly_briefed_, {}); }
+  OpenTests& open_tests() { return open_tests_; }
+  const OpenTests& open_tests() const { return open_tests_; }
 
   void ListTraces(const Catalog& catalog, ServiceId from, pb::Map& map) const;
   // The proofs of direct calls since the last call, as in Ledger::AddProofOfWait().
@@ -71,7 +71,6 @@ class Dependencies {
   void ReviewService(ServiceId id, Service& service, const Sources& sources,
                      std::vector<pb::TestRecord>& records);
   double Threshold() const;
-  void ReviewNeeds(Micros now);
   void FollowGain(ClaimKey key, const GainFlow& gains, const Sources& sources,
                   std::vector<pb::TestRecord>& records);
   void Publish(ClaimKey key, const Gain& gain, const Sources& sources, std::vector<pb::TestRecord>& records);
@@ -89,8 +88,7 @@ class Dependencies {
   uint64_t opened_ = 0;    // tests, ever
   SpanId last_span_ = -1;  // that any test may have counted
   absl::btree_set<ClaimKey> unsaved_;
-  Steps::Needs needs_;  // of this shard's tests, as the hosts were last told
-  absl::btree_set<ServiceId> newly_briefed_;
+  OpenTests open_tests_{shard_};
   absl::btree_set<ServiceId> newly_traced_;
   std::map<ClaimKey, pb::TestRecord> proofs_of_waits_;
   bool claims_lack_tests_ = false;

@@ -46,6 +46,7 @@ class Dependent {
   void Forget(ServiceId dependency);
 
   const Steps& steps() const { return steps_; }
+  Steps& steps() { return steps_; }
   std::map<ServiceId, Study>& studies() { return studies_; }
   // Its `marks` are those by which some step is behind, so a step that gets no holds adds none.
   Retest RetestOf(ServiceId dependency) const;

@@ -37,7 +37,8 @@ void Briefer::Add(const pb::HostReport& report) {
 
 std::vector<pb::Briefing> Briefer::TakeBriefings(const Catalog& catalog, Micros now, Claims& claims,
                                                  Dependencies& dependencies) {
-  for (const ServiceId service : dependencies.TakeNewlyBriefed()) MakeDue(catalog.HostsOf(service));
+  for (const ServiceId service : dependencies.open_tests().TakeNewlyBriefed())
+    MakeDue(catalog.HostsOf(service));
   for (const ClaimKey key : claims.TakeReopenedOrSettled()) {
     const std::span<const HostId> hosts = catalog.HostsOf(FromOf(key));
     due_.insert(hosts.begin(), hosts.end());
@@ -50,7 +51,8 @@ std::vector<pb::Briefing> Briefer::TakeBriefings(const Catalog& catalog, Micros 
   std::vector<pb::Briefing> briefings;
   for (const HostId host : std::exchange(due_, {})) {
     pb::Briefing& briefing = briefings.emplace_back(BriefingOf(host, catalog, now, claims));
-    for (const ServiceId service : catalog.ServicesOn(host)) dependencies.Brief(service, briefing);
+    for (const ServiceId service : catalog.ServicesOn(host))
+      dependencies.open_tests().Brief(service, briefing);
     std::sort(briefing.mutable_settled()->begin(), briefing.mutable_settled()->end());
   }
   return briefings;

@@ -50,7 +50,7 @@ export async function get<Path extends keyof Answers>(path: Path, params: Params
   return answer;
 }
 
-export const post = (path: "pause" | "resume", params: Params) => send(path, params, "POST");
+export const post = (path: "pause" | "resume" | "ask-test", params: Params) => send(path, params, "POST");
 
 export const getText = async (path: string, params: Params) => (await send(path, withVersion(params))).text();
 

@@ -52,6 +52,8 @@ export interface Figures {
 interface Breach { from: string; to: string; basis: string; path: string[] }
 interface Answer { version: number; unknowns: Gaps }
 
+export interface PairState { from: string; to: string; state: string; summary: string; remedy: string; path: string[]; asked: boolean }
+
 export interface Answers {
   session: { role: string; live: boolean };
   search: { matches: { type: string; name: string }[] };
@@ -83,7 +85,7 @@ export interface Answers {
     group_count: number;
   };
   why: Answer & {
-    from: string; to: string; verdict: string; edges: Edge[]; path: string[]; tests: Test[];
+    from: string; to: string; verdict: string; state?: PairState; edges: Edge[]; path: string[]; tests: Test[];
     explanations: Record<string, string>;
     history: { at?: string; kind: string; outcome: string; experiment: string; statistic: number; threshold: number }[];
   };
@@ -112,6 +114,8 @@ export interface Answers {
   coverage: Gaps & {
     version: number; services: number; calls: number; waits: number; seen: number; stale: number;
     explained_share?: number; provable_count: number;
+    pair_counts: Record<string, number>; open_pairs: PairState[];
+    pair_obstacles: { name: string; reason: string; remedy: string; count: number; example: string }[];
     obstacles: { reason: string; remedy: string; count: number; requests_per_s: number; example: string }[];
   };
   perimeter: Answer & {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "engine/catalog/asked_tests.h"
 #include "engine/stats/recompute.h"
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/control.h"
@@ -179,6 +180,20 @@ void ApplyChange(const pb::SettingsChange& change, const Catalog& catalog, pb::S
                 kHighestFalseRate);
   }
   settings.set_false_rate(change.false_rate());
+}
+
+void AskForTest(const pb::AskedTest& test, const Catalog& catalog, Micros now, pb::Policy& policy) {
+  for (const std::string& name : {test.from(), test.to()}) {
+    if (catalog.FindService(name) == kNoService) throw Error("test: the catalog has no service {}", name);
+  }
+  if (test.from() == test.to()) throw Error("test: name two different services");
+  auto& asked = *policy.mutable_asked();
+  const auto is_over = [&](const pb::AskedTest& other) {
+    return other.until_us() <= now || (other.from() == test.from() && other.to() == test.to());
+  };
+  asked.erase(std::remove_if(asked.begin(), asked.end(), is_over), asked.end());
+  if (asked.size() >= kMostAskedTests) asked.erase(asked.begin());
+  (*asked.Add() = test).set_until_us(now + kLifeOfAskedTest);
 }
 
 uint32_t BudgetOf(const pb::Policy& policy, const std::string& service) {

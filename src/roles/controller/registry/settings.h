@@ -27,6 +27,8 @@ pb::Blob SetCatalog(const pb::Catalog& catalog, pb::StoredSettings& stored);
 
 // Raises the revision, and makes the change.
 void ApplyChange(const pb::SettingsChange& change, const Catalog& catalog, pb::Settings& settings);
+// Throws Error unless it names two services.
+void AskForTest(const pb::AskedTest& test, const Catalog& catalog, Micros now, pb::Policy& policy);
 
 // The most that the policy lets the service's injectors hold, in millionths of its requests.
 uint32_t BudgetOf(const pb::Policy& policy, const std::string& service);

@@ -94,6 +94,31 @@ TEST_F(Change, RefusesABudgetOverTheLimitOrForNoService) {
   EXPECT_THAT([&] { Apply(); }, FailsWith("no such service"));
 }
 
+TEST(AskedTests, OnlyTheNewestFewComeFirstAndNoLimitChanges) {
+  const Catalog catalog(SmallCatalog(12));
+  pb::Policy policy;
+  (*policy.mutable_budget_ppm())["s0"] = 0;
+  const auto ask = [&](const std::string& to, Micros now) {
+    pb::AskedTest test;
+    test.set_from("s0");
+    test.set_to(to);
+    test.set_until_us(kDay);
+    AskForTest(test, catalog, now, policy);
+  };
+  EXPECT_THAT([&] { ask("typo", 0); }, FailsWith("no service typo"));
+  EXPECT_THAT([&] { ask("s0", 0); }, FailsWith("two different"));
+  ask("s1", 0);
+  ask("s1", kSecond);
+  ASSERT_EQ(policy.asked_size(), 1);
+  EXPECT_EQ(policy.asked(0).until_us(), kSecond + 10 * kMinute);
+  for (int i = 2; i < 12; ++i) ask(fmt::format("s{}", i), kSecond);
+  EXPECT_EQ(policy.asked_size(), 8);
+  EXPECT_EQ(policy.asked(0).to(), "s4");
+  ask("s1", kHour);
+  EXPECT_EQ(policy.asked_size(), 1);
+  EXPECT_EQ(BudgetOf(policy, "s0"), 0);
+}
+
 TEST_F(Change, ARetiredNameCanOnlyGiveUpItsBudget) {
   pb::Catalog renamed = SmallCatalog(2);
   renamed.mutable_services(0)->set_name("heir");

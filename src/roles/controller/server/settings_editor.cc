@@ -150,11 +150,13 @@ pb::Settings SettingsEditor::Change(const Basis& basis, const pb::SettingsChange
   std::string catalog_id;
   std::optional<Catalog> catalog(std::in_place, pb::Catalog());
   const pb::StoredSettings changed = Edit(basis, command, [&](pb::StoredSettings& stored) {
-    if (command.has_budget() && stored.catalog() != catalog_id) {
+    if ((command.has_budget() || change.has_test()) && stored.catalog() != catalog_id) {
       catalog.emplace(ReadCatalog(archive_, stored.catalog()));
       catalog_id = stored.catalog();
     }
     ApplyChange(change, *catalog, *stored.mutable_settings());
+    if (change.has_test())
+      AskForTest(change.test(), *catalog, hooks_.agreed_time(), *stored.mutable_settings()->mutable_policy());
     if (change.retire_hosts().empty()) return;
     AmendIn(stored, [&](pb::Catalog& amended) {
       for (const std::string& host : change.retire_hosts()) RetireHost(host, amended);

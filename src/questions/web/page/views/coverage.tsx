@@ -1,6 +1,7 @@
 import { get } from "../api";
 import { Fragment, h } from "../dom";
 import { known, number, percent } from "../format";
+import { pairCards } from "../pair_states";
 import { card, csvButton, figures, gapTables, heading, MOST_ROWS, table } from "../parts";
 import { Answers } from "../types";
 import { Viewer } from "./view";
@@ -34,6 +35,7 @@ export const coverageView: Viewer = async () => {
     <>
       {heading("Coverage", "What the map doesn't know", [coverage.notes[coverage.notes.length - 1], " ", csvButton("coverage", { version })])}
       {coverageFigures(coverage)}
+      {pairCards(coverage)}
       {obstaclesCard(coverage)}
       {gapTables(coverage).map(([title, total, list]) => card(`${title} (${number(total)})`, null, list))}
     </>

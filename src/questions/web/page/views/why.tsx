@@ -5,6 +5,7 @@ import { known, number, time } from "../format";
 import { gainText } from "../gain";
 import { pathLinks } from "../hits";
 import { relink } from "../links";
+import { stateCard } from "../pair_states";
 import { badge, card, figures, heading, hostLink, names, serviceLink, table, unknowns } from "../parts";
 import { Answers, Edge, Test } from "../types";
 import { Viewer } from "./view";
@@ -48,7 +49,7 @@ function historyCard({ history }: Answers["why"]): HTMLElement {
 }
 
 export const whyView: Viewer = async (params) => {
-  const why = await get("why", { from: params.get("from"), to: params.get("to") });
+  const [why, session] = await Promise.all([get("why", { from: params.get("from"), to: params.get("to") }), get("session")]);
   const usual = why.edges.find(({ kind }) => kind === "depends") ?? why.edges.find(({ kind }) => kind === "calls") ?? why.edges[0];
   const experiment = params.get("experiment") ?? usual?.experiment ?? why.tests[why.tests.length - 1]?.experiment;
   const isChosen = (one?: { experiment: string }) => one !== undefined && one.experiment === experiment;
@@ -59,6 +60,7 @@ export const whyView: Viewer = async (params) => {
     <>
       {heading("Evidence", [serviceLink(why.from), " → ", serviceLink(why.to)], why.verdict,
         why.path.length > 2 && ["Shortest chain of calls: ", pathLinks(why.path)])}
+      {why.state && stateCard(why.state, { ...session, live: session.live && !params.has("version") })}
       {proof && proofFigures(proof, edge)}
       {edge?.why_no_gain_high && <p class="more">The gain has no upper bound: {edge.why_no_gain_high}</p>}
       {test && testCard(test, why.explanations[test.experiment])}

@@ -1,0 +1,102 @@
+// `ripplemap test`: gives one pair first call on the budgets, and follows its test to a verdict.
+#include <cstdio>
+
+#include "cli/cluster_option.h"
+#include "cli/question.h"
+#include "engine/catalog/asked_tests.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/printable.h"
+#include "questions/client/control_client.h"
+#include "questions/query/pair_state.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr Micros kPoll = 2 * kSecond;
+// Asking makes the agents follow the pair's threads afresh, so an obstacle counts only once it has outlasted
+// that.
+constexpr Micros kSecondLook = 45 * kSecond;
+constexpr int kUnsettled = 3;
+
+struct TestOptions : QuestionOptions {
+  std::string from;
+  std::string to;
+  bool no_wait = false;
+
+  pb::PairState State() const { return Ask<pb::Why>("why", {{"from", from}, {"to", to}}).state(); }
+};
+
+// No amount of testing changes these.
+bool IsFinal(const pb::PairState& state) {
+  return state.state() == query::kBlocked ? NeedsOperator(ObstacleNamed(state.obstacle()))
+                                          : state.state() != query::kTesting;
+}
+
+// More requests end these, and the operator may be sending them.
+bool NeedsTraffic(const pb::PairState& state) {
+  const Obstacle obstacle = ObstacleNamed(state.obstacle());
+  return obstacle == Obstacle::kRare || obstacle == Obstacle::kOtherRequests ||
+         obstacle == Obstacle::kQuietCallee;
+}
+
+void AskFirst(const TestOptions& options) {
+  pb::SettingsChange change;
+  change.mutable_test()->set_from(options.from);
+  change.mutable_test()->set_to(options.to);
+  const pb::Settings settings = ConnectToCluster(options.source.config)->ChangeSettings(change);
+  const auto is_ours = [&](const pb::AskedTest& test) {
+    return test.from() == options.from && test.to() == options.to;
+  };
+  if (std::ranges::none_of(settings.policy().asked(), is_ours))
+    throw Error("the controller ignored the request: upgrade the controllers first");
+}
+
+pb::PairState Follow(const TestOptions& options, pb::PairState state) {
+  const Micros began = SystemClock().Steady();
+  std::string shown;
+  for (Micros passed = 0; !IsFinal(state) && passed < kLifeOfAskedTest;
+       passed = SystemClock().Steady() - began) {
+    if (state.state() == query::kBlocked && passed > (NeedsTraffic(state) ? 3 : 1) * kSecondLook) break;
+    if (std::exchange(shown, state.summary()) != state.summary())
+      fmt::print(stderr, "{:4} s  {}\n", passed / kSecond, Printable(shown));
+    SleepFor(kPoll);
+    try {
+      state = options.State();
+    } catch (const Unavailable& error) {
+      shown.clear();
+      fmt::print(stderr, "No controller answers, so it asks again: {}\n", error.what());
+    }
+  }
+  return state;
+}
+
+void Test(const TestOptions& options) {
+  pb::PairState state = options.State();
+  if (state.state().empty())
+    throw Error("the controller knows no pair's state: upgrade the controllers first");
+  if (!IsFinal(state)) {
+    AskFirst(options);
+    if (!options.no_wait) state = Follow(options, state);
+  }
+  options.Print(state);
+  if (!options.no_wait && (state.state() == query::kTesting || state.state() == query::kBlocked))
+    throw CLI::RuntimeError(kUnsettled);
+}
+
+}  // namespace
+
+void AddTestCommand(CLI::App& app) {
+  auto options = std::make_shared<TestOptions>();
+  CLI::App* command =
+      app.add_subcommand("test", "Test now whether one service waits for another, within the usual budgets");
+  command->footer(
+      "The pair comes first for 10 minutes. The exit code is 3 if it is blocked, or still being tested.");
+  command->add_option("from", options->from, "The service that may wait")->required();
+  command->add_option("to", options->to, "The one that it may wait for")->required();
+  command->add_flag("--no-wait", options->no_wait, "Only begin the test; `why` shows how far it has come");
+  AddClusterOption(*command, options->source.config);
+  options->AddFormats(*command, {"table", "json"});
+  command->callback([options] { Test(*options); });
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,71 @@
+// Every ordered pair of services has one state: its wait is proved, it is shown not to wait, it is being
+// tested, or it is blocked. `why`, `coverage` and `test` all get it here.
+//
+// A pair is judged by one chain of calls: that of its open test, or else the one with the fewest obstacles.
+// It is blocked by the first call on that chain that holds can't test. A state claims nothing unless it is
+// "proved".
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <string_view>
+#include <vector>
+
+#include "engine/depends/obstacle.h"
+#include "proto/answers.pb.h"
+#include "questions/query/graph.h"
+
+namespace ripplemap::query {
+
+inline constexpr std::string_view kProved = "proved";
+inline constexpr std::string_view kNoWait = "no-wait";
+inline constexpr std::string_view kTesting = "testing";
+inline constexpr std::string_view kBlocked = "blocked";
+inline constexpr std::string_view kUnrelated = "unrelated";
+
+// Below 50 requests a minute, one hold would be over an instance's 2%.
+inline constexpr double kFewestRequestsPerSecond = 50.0 / 60;
+
+// Get it by Graph::Derived(). Immutable, so any thread may read it.
+class PairStates {
+ public:
+  using Pair = std::pair<ServiceId, ServiceId>;
+
+  explicit PairStates(const Graph& graph);
+
+  pb::PairState Of(ServiceId from, ServiceId to) const;
+  // The pairs that a call, an edge or an open test joins, in rising order.
+  std::vector<Pair> Joined() const;
+
+ private:
+  using Path = std::vector<ServiceId>;  // from the top
+  struct Finding {
+    Obstacle obstacle = Obstacle::kNone;
+    size_t step = 0;                      // its caller's place in the path
+    const pb::Untested* entry = nullptr;  // that has the words for it
+  };
+
+  const pb::OpenTest* TestOf(ServiceId from, ServiceId to) const;
+  const Call* StepOf(ServiceId caller, ServiceId callee) const;
+  Path PathOf(const pb::OpenTest& test) const;
+  // Empty if there is none.
+  Path Search(ServiceId from, ServiceId to) const;
+  // What rules out any hold on the step, whatever its calls are like.
+  Finding Barrier(ServiceId caller, ServiceId callee) const;
+  Finding WhyNoHolds(ServiceId caller, ServiceId callee) const;
+  // What the step's own test has met.
+  Finding Hindrance(ServiceId caller, const Call& call, bool is_top) const;
+  Finding Judge(const Path& path, const pb::OpenTest* test) const;
+
+  const Graph& graph_;
+  absl::flat_hash_map<Pair, const pb::OpenTest*> tests_;
+  absl::flat_hash_map<ServiceId, const pb::Untested*> untested_;
+  absl::flat_hash_map<Pair, bool> only_unix_;  // of the seen calls
+};
+
+inline pb::PairState StateOf(const Graph& graph, ServiceId from, ServiceId to) {
+  return graph.Derived<PairStates>().Of(from, to);
+}
+
+}  // namespace ripplemap::query

@@ -1,0 +1,115 @@
+#include "questions/query/pair_state.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "questions/query/coverage.h"
+#include "questions/query/test_maps.h"
+
+namespace ripplemap::query {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// web calls orders, which calls ledger.
+class States : public testing::Test {
+ protected:
+  States() {
+    AddEdge(map_, "web", "orders").set_calls_per_s(10);
+    AddEdge(map_, "orders", "ledger").set_calls_per_s(10);
+  }
+
+  pb::OpenTest& AddTest(const char* from, const char* to, const char* obstacle = "") {
+    pb::OpenTest& test = *map_.add_open_tests();
+    test.set_from(from);
+    test.set_to(to);
+    test.set_obstacle(obstacle);
+    return test;
+  }
+  void AddUntested(const char* service, const char* obstacle) {
+    pb::Untested& entry = *map_.add_untested();
+    entry.set_service(service);
+    entry.set_obstacle(obstacle);
+    entry.set_reason("of its own reason");
+  }
+  pb::PairState State(const char* from, const char* to) const {
+    const Graph graph = GraphOf(map_);
+    return StateOf(graph, graph.Require(from), graph.Require(to));
+  }
+  std::string Brief(const char* from, const char* to) const {
+    const pb::PairState state = State(from, to);
+    return fmt::format("{} {} {}>{}", state.state(), state.obstacle(), state.caller(), state.callee());
+  }
+
+  pb::Map map_ = WatchedShop();
+};
+
+TEST_F(States, OnlyAnEdgeProves) {
+  EXPECT_EQ(State("web", "ledger").state(), kTesting);
+  EXPECT_EQ(State("ledger", "web").state(), kUnrelated);
+  AddEdge(map_, "web", "orders", "depends");
+  AddEdge(map_, "orders", "ledger", "depends");
+  EXPECT_EQ(State("web", "orders").state(), kProved);
+  EXPECT_EQ(State("web", "ledger").obstacle(), "other-requests");
+  AddEdge(map_, "web", "ledger", "depends");
+  EXPECT_EQ(State("web", "ledger").state(), kProved);
+}
+
+TEST_F(States, AnOpenTestShowsItsWeakestStep) {
+  pb::OpenTest& test = AddTest("web", "ledger");
+  test.add_through("orders");
+  test.set_holds(3);
+  test.set_statistic(7);
+  test.set_threshold(13);
+  test.set_seconds_left(300);
+  EXPECT_EQ(State("web", "ledger").summary(),
+            "Being tested: 3 holds at orders -> ledger, evidence 7 of 13, about 5 minutes to go.");
+  EXPECT_THAT(State("web", "ledger").remedy(), HasSubstr("ripplemap test web ledger"));
+  test.set_step(1);
+  test.set_obstacle("no-holds");
+  EXPECT_EQ(Brief("web", "ledger"), "blocked no-holds web>orders");
+  AddUntested("orders", "own-clients");
+  EXPECT_EQ(Brief("web", "ledger"), "blocked own-clients web>orders");
+}
+
+TEST_F(States, AChainIsBlockedByTheCallThatHoldsCannotTest) {
+  AddTest("orders", "ledger", "parallel-call");
+  EXPECT_EQ(Brief("web", "ledger"), "blocked parallel-call orders>ledger");
+  AddTest("web", "ledger", "rare").add_through("orders");
+  EXPECT_EQ(Brief("web", "ledger"), "blocked parallel-call orders>ledger");
+  const pb::Coverage coverage = FindCoverage(GraphOf(map_), 10);
+  EXPECT_EQ(coverage.pair_counts().at("blocked"), 2);
+  EXPECT_EQ(coverage.pair_counts().at("testing"), 1);
+  EXPECT_EQ(coverage.pair_obstacles(0).count(), 2);
+}
+
+TEST_F(States, AnExemptionBlocksEvenATestThatIsUnderWay) {
+  AddTest("orders", "ledger").set_seconds_left(30);
+  AddUntested("ledger", "exempt");
+  EXPECT_EQ(State("orders", "ledger").summary(), "Blocked: ledger is untested, as of its own reason.");
+}
+
+TEST_F(States, AUnixServerBlocksOnlyIfItMakesNoCall) {
+  AddSeen(map_, "admin", "orders").set_transport("unix");
+  AddSeen(map_, "admin", "auth").set_transport("unix");
+  for (pb::Unexplained& call : *map_.mutable_unexplained()) call.set_requests_per_s(10);
+  EXPECT_EQ(State("admin", "orders").state(), kTesting);
+  EXPECT_EQ(Brief("admin", "auth"), "blocked unix-socket admin>auth");
+}
+
+TEST_F(States, NoWaitNeedsEveryPathToPassNoDelay) {
+  pb::Trace& trace = *map_.add_traces();
+  trace.set_from("orders");
+  trace.set_to("ledger");
+  trace.set_ignored(true);
+  AddTest("orders", "ledger", "answered-first");
+  EXPECT_EQ(Brief("web", "ledger"), "no-wait  orders>ledger");
+  AddEdge(map_, "orders", "auth").set_calls_per_s(10);
+  AddEdge(map_, "auth", "ledger").set_calls_per_s(10);
+  EXPECT_THAT(State("orders", "ledger").path(), ElementsAre("orders", "auth", "ledger"));
+  EXPECT_EQ(State("orders", "ledger").state(), kTesting);
+}
+
+}  // namespace
+}  // namespace ripplemap::query

@@ -1,0 +1,129 @@
+#include "questions/query/pair_words.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "questions/query/pair_state.h"
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::query {
+namespace {
+
+// {0} is the caller, and {1} the callee.
+struct Words {
+  std::string_view reason;
+  std::string_view remedy;
+};
+
+constexpr std::string_view kTryElsewhere =
+    "Holds of 3 ms can't settle it. Assume that it waits, or slow {1} down in a test environment.";
+
+Words WordsFor(Obstacle obstacle) {
+  switch (obstacle) {
+    case Obstacle::kUnlinked:
+      return {"the kernel links the calls from {0} to {1} to no request that {0} answers",
+              "If they are background work, no answer waits for them. If not, slow {1} down in a test "
+              "environment."};
+    case Obstacle::kAnsweredFirst:
+      return {"{0} mostly answers before the reply of {1} comes, but not always",
+              "Most requests don't wait. To be sure of the rest, slow {1} down in a test environment."};
+    case Obstacle::kParallelCall:
+      return {"{0} makes a slower call beside the one to {1}, which hides a short delay", kTryElsewhere};
+    case Obstacle::kLaterCalls:
+      return {
+          "{0} makes more calls after the reply of {1}, and the kernel can't tell that they waited for it",
+          kTryElsewhere};
+    case Obstacle::kLongWork:
+      return {"{0} answers well after the reply of {1}, and the kernel can't tell that it waited for it",
+              kTryElsewhere};
+    case Obstacle::kWentOn:
+      return {"requests to {0} went on while replies of {1} were held",
+              "They don't seem to wait, though a longer delay might reach them."};
+    case Obstacle::kPush:
+      return {"what {0} sends after the reply of {1} is not shown to answer a request",
+              "If it is a push, no answer waits. If not, slow {1} down in a test environment."};
+    case Obstacle::kRare:
+      return {"too few requests that holds can test take this path",
+              "Send about 500 such requests while `ripplemap test` runs."};
+    case Obstacle::kNoHolds:
+      return {
+          "no reply of {1} to {0} has been held for minutes",
+          "Look for its hosts in `ripplemap status`: one with late timers rests. If none does, a few busy "
+          "connections earn it too little, and a `longest_request` under 100 ms earns more."};
+    case Obstacle::kPaused:
+      return {"experiments are paused", "Run `ripplemap resume`."};
+    case Obstacle::kOtherRequests:
+      return {
+          "each call on the path is waited for, but no request has been seen to make them all",
+          "Probably it doesn't wait. If some rare request should, send those while `ripplemap test` runs."};
+    case Obstacle::kUnfollowed:
+      return {
+          "no agent has followed the threads of {0}",
+          "Look for its hosts in `ripplemap status`. They need this release's agent, and a kernel with BTF."};
+    case Obstacle::kConsumer:
+      return {"{0} takes its work from {1}, so it has no answer that a held reply could delay",
+              "Assume that its work stops when {1} does."};
+    case Obstacle::kUnixLeaf:
+      return {
+          "{0} calls {1} over a Unix socket, where nothing can be held, and {1} makes no call that can be",
+          "Have it call a TCP port of {1}, even on loopback, and list that port."};
+    case Obstacle::kQuietCallee:
+      return {"no instance of {1} gets 50 requests a minute, so one hold would be over its 2%",
+              "Send it more requests, of any kind, while `ripplemap test` runs."};
+    case Obstacle::kExemptNeighbour:
+      return {"{0} shares a host with an exempt service, so no reply to that host is held",
+              "Run it on another host too, or give that service a budget."};
+    case Obstacle::kUnseen:
+      return {"the call from {0} to {1} is declared, but no agent has seen it",
+              "Run an agent on the hosts of {0}."};
+    default:
+      return {};
+  }
+}
+
+std::string Progress(const pb::PairState& state) {
+  if (!state.has_seconds_left())
+    return "Being tested: the kernels are looking for requests that take this path.";
+  const std::string step =
+      state.path_size() > 2 ? fmt::format(" at {} -> {}", state.caller(), state.callee()) : "";
+  return fmt::format("Being tested: {}{}, evidence {:.0f} of {:.0f}, about {} to go.",
+                     Count(state.holds(), "hold"), step, state.statistic() + 0.0, state.threshold(),
+                     RoughTime(state.seconds_left()));
+}
+
+std::string Summary(const pb::PairState& state) {
+  if (state.state() == kProved)
+    return fmt::format("Proved: the answers of {} wait for {}.", state.from(), state.to());
+  if (state.state() == kNoWait)
+    return fmt::format("No wait: {} answers before the replies of {} come.", state.caller(), state.callee());
+  if (state.state() == kTesting) return Progress(state);
+  if (state.state() == kBlocked) return fmt::format("Blocked: {}.", state.reason());
+  if (state.from() == state.to()) return "Nothing to test: a service's wait for itself is not tested.";
+  return fmt::format("Nothing to test: no known calls lead from {} to {}.", state.from(), state.to());
+}
+
+}  // namespace
+
+std::string RoughTime(double seconds) {
+  if (seconds < 90) return Count(std::max(std::lround(seconds / 10), 1L) * 10, "second");
+  return seconds < 90 * 60 ? Count(std::lround(seconds / 60), "minute")
+                           : Count(std::lround(seconds / 3600), "hour");
+}
+
+void AddWords(const pb::Untested* entry, pb::PairState& state) {
+  if (entry != nullptr) {
+    state.set_reason(fmt::format("{} is untested, as {}", entry->service(), entry->reason()));
+    state.set_remedy(entry->remedy());
+  } else {
+    const Words words = WordsFor(ObstacleNamed(state.obstacle()));
+    state.set_reason(fmt::format(fmt::runtime(words.reason), state.caller(), state.callee()));
+    state.set_remedy(fmt::format(fmt::runtime(words.remedy), state.caller(), state.callee()));
+  }
+  constexpr double kSlowSeconds = 120;
+  if (state.state() == kTesting && !state.asked() && state.seconds_left() > kSlowSeconds)
+    state.set_remedy(fmt::format("`ripplemap test {} {}` puts it first.", state.from(), state.to()));
+  state.set_summary(Summary(state));
+}
+
+}  // namespace ripplemap::query
