@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times the commands, the API's queries and the page's views, on a made-up map or a running cluster."""
+"""Times the commands, the API's queries and the page's views, on a made-up or saved map, or a cluster."""
 
 import argparse
 import http.client
@@ -22,7 +22,7 @@ from programs import RIPPLEMAP
 
 COMMAND_RUNS = 3
 NEW_VERSIONS = 5
-QUERY_RUNS = 20
+QUERY_RUNS = 9
 VIEW_RUNS = 5
 AFTER_PAINT = "requestAnimationFrame(() => setTimeout(() => arguments[0](performance.now())))"
 Fill = Callable[[str], str]
@@ -77,7 +77,7 @@ def time_queries(connection: http.client.HTTPConnection, token: str, newest: int
         connection.request("GET", f"/api/v1/{fill(query)}", headers={"Authorization": f"Bearer {token}"})
         response = connection.getresponse()
         body = response.read()
-        assert response.status == 200, body
+        assert response.status == (404 if "name={misspelt}" in query else 200), body
         return (time.perf_counter() - start) * 1000
 
     for version in (newest - 1, newest):
@@ -91,6 +91,7 @@ def time_queries(connection: http.client.HTTPConnection, token: str, newest: int
         "blast-radius?name={service}",
         "blast-radius?name={service}&limit=100000",
         "blast-radius?name={site}",
+        "blast-radius?name={misspelt}",
         "dependencies?name={service}",
         "outside",
         "why?from={service}&to={popular}",
@@ -98,6 +99,8 @@ def time_queries(connection: http.client.HTTPConnection, token: str, newest: int
         "coverage",
         "overview",
         "overview?by=community",
+        "check",
+        "export?format=csv",
         "perimeter?service={service}",
         "perimeter?service={popular}",
         "perimeter?service={service}&deny_doubts=all&accept=all&format=nftables",
@@ -150,10 +153,14 @@ def filler(content: Any, rng: random.Random) -> Fill:
     return fill
 
 
-def time_made_up_map(options: argparse.Namespace) -> None:
+def time_saved_map(options: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory() as folder:
         older, newer = files = [Path(folder, "older.json"), Path(folder, "newer.json")]
-        versions = large_map.make_versions(options.seed, options.services, options.edges)
+        if options.map:
+            saved = json.loads(options.map.read_text())
+            versions = [{**saved, "version": 1, "edges": saved["edges"][100:]}, {**saved, "version": 2}]
+        else:
+            versions = large_map.make_versions(options.seed, options.services, options.edges)
         for file, content in zip(files, versions):
             file.write_text(json.dumps(content))
         fill = filler(content, random.Random(options.seed))
@@ -182,12 +189,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--services", type=int, default=4000)
     parser.add_argument("--edges", type=int, default=60000)
+    parser.add_argument("--map", type=Path, help="a saved map, in the place of a made-up one")
     parser.add_argument("--cluster", type=Path, help="the `init` folder of a running cluster")
     parser.add_argument("--api", default="127.0.0.1:7442", help="one of that cluster's controllers")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     options = parser.parse_args()
     print(options)
-    (time_cluster if options.cluster else time_made_up_map)(options)
+    (time_cluster if options.cluster else time_saved_map)(options)
 
 
 if __name__ == "__main__":

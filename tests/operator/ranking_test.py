@@ -55,6 +55,10 @@ class RankingTest(PageCase):
         self.assertEqual(self.shown("Services", 6), printed["Services"])
         self.assertEqual(self.shown("Hosts", 7), printed["Hosts"][:5])
         self.assertEqual(self.shown("Sites", 7), printed["Sites"])
+        singles = self.printed("services", "--single-points", "--limit=5")["Services"]
+        self.assertEqual(self.shown("Single points of failure", 3), [[*row[:2], row[5]] for row in singles])
+        entry_points = self.printed("entry-points", "--limit=5")["Entry points"]
+        self.assertEqual(self.shown("Entry points", 3), [[row[0], *row[4:]] for row in entry_points])
         answer = self.ask("critical", self.map)
         self.assertEqual([line.text for line in self.page.find_all(".headline")], answer["summary"])
         marks = ["single point" in row[5] for row in self.page.driver.execute_script(TABLES)["Services"]]

@@ -205,7 +205,7 @@ def print_funnel(report: dict[str, Any]) -> None:
     print("The ten whose loss hits the most services")
     line("in both", share(report["critical"]))
     line("by `critical`", in_words(report["critical"]["ranked"]))
-    line("by the freezes, with ties", in_words(report["critical"]["frozen"]))
+    line("by freezing, with ties", in_words(report["critical"]["frozen"]))
     print("False claims, in any minute")
     for kind, pairs in report["false"].items():
         line(kind, ", ".join([str(len(pairs)), *pairs]))

@@ -21,8 +21,11 @@ constexpr size_t kNamesShown = 3;
 
 std::string UsersText(Interval users) {
   const std::string text = RangeText(users);
-  return users.narrow() && users.high >= 0.01 ? "~" + text : text;
+  return absl::ascii_isdigit(text[0]) && users.high > 0 ? "~" + text : text;
 }
+
+// The first figure of that text.
+double UsersShown(const Loss& loss) { return loss.users_per_s.point().value_or(loss.users_per_s.low); }
 
 std::string RunsOn(const Loss& service) {
   if (service.hosts == 0) return "?";
@@ -48,7 +51,7 @@ void KeepFirst(size_t limit, Chosen& chosen, const auto& before) {
 }
 
 bool HasMoreUsers(const Loss& a, const Loss& b) {
-  return a.users_per_s.low != b.users_per_s.low ? a.users_per_s.low > b.users_per_s.low : IsWorse(a, b);
+  return UsersShown(a) != UsersShown(b) ? UsersShown(a) > UsersShown(b) : IsWorse(a, b);
 }
 
 class Lister {
@@ -66,7 +69,7 @@ class Lister {
              (!question_.group || question_.group == groups_[service.id]);
     });
     const uint32_t count = chosen.size();
-    Sort(entry_points && question_.sort == "hit" ? "users" : question_.sort, /*of_services=*/true, chosen);
+    Sort(entry_points && question_.sort == "rank" ? "users" : question_.sort, /*of_services=*/true, chosen);
     for (const Loss* service : chosen) DescribeService(*service, Describe(*service, *rows.Add()));
     return count;
   }
@@ -96,9 +99,10 @@ class Lister {
   std::pair<double, std::string_view> KeyOf(const Loss& loss, std::string_view sort, bool is_service) const {
     const auto highest = [](double figure) { return std::pair(-figure, std::string_view()); };
     if (sort == "name") return {0, loss.name};
+    if (sort == "hit") return highest(loss.hit);
     if (sort == "waiting") return highest(loss.waiting);
     if (sort == "entry-points") return highest(loss.entry_points);
-    if (sort == "users") return highest(loss.users_per_s.low);
+    if (sort == "users") return highest(UsersShown(loss));
     if (sort == "hosts") return highest(loss.hosts);
     if (is_service && sort == "requests") return highest(graph_.requests_per_s(loss.id));
     if (is_service && sort == "callers") return highest(graph_.Callers(loss.id).size());
@@ -159,14 +163,14 @@ void AddSummary(const Graph& graph, const Losses& losses, pb::Ranking& answer) {
   answer.add_summary(
       services.empty() || services[0]->hit == 0
           ? fmt::format("No service is known to need another (map version {}).", answer.version())
-          : fmt::format("Losing {} would hit the most services: {} of {} (map version {}).",
+          : fmt::format("{} matters most: its loss would hit up to {} of {} services (map version {}).",
                         services[0]->name, services[0]->hit, total, answer.version()));
   for (const std::string_view kind : {"host", "site"}) {
     AddNames(fmt::format("Single points of failure, {} one {}", kind == "host" ? "on" : "in", kind),
              Those(losses.services, [&](const Loss& service) { return service.single_point == kind; }),
              IsWorse, answer);
   }
-  AddNames("Users come in at",
+  AddNames("Entry points",
            Those(losses.services, [&](const Loss& service) { return graph.IsEntryPoint(service.id); }),
            HasMoreUsers, answer);
 }

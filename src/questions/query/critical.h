@@ -10,12 +10,13 @@
 namespace ripplemap::query {
 
 inline const std::vector<std::string> kRankedLists = {"all", "services", "hosts", "sites", "entry-points"};
-inline const std::vector<std::string> kRankingSorts = {
-    "hit", "waiting", "entry-points", "users", "requests", "callers", "callees", "hosts", "name", "group"};
+inline const std::vector<std::string> kRankingSorts = {"rank",  "hit",      "waiting", "entry-points",
+                                                       "users", "requests", "callers", "callees",
+                                                       "hosts", "name",     "group"};
 
 struct RankingQuestion {
   std::string list = "all";
-  std::string sort = "hit";  // the highest figure first, and names from A
+  std::string sort = "rank";  // the worst loss or the highest figure first, and names from A
   bool reverse = false;
   // These three leave rows out.
   std::string match;  // a part of the name, in any case

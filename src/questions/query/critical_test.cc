@@ -36,7 +36,16 @@ TEST(Critical, RanksByTheServicesHitAndMarksSinglePoints) {
   EXPECT_EQ(RowOf(ranking.services(), "orders").single_point(), "") << "it runs in two sites";
   EXPECT_EQ(RowOf(ranking.services(), "web").single_point(), "host") << "users need it";
   EXPECT_EQ(RowOf(ranking.services(), "reports").single_point(), "") << "nobody needs it";
-  EXPECT_EQ(ranking.summary(0), "Losing auth would hit the most services: 4 of 6 (map version 7).");
+  EXPECT_EQ(ranking.summary(0),
+            "auth matters most: its loss would hit up to 4 of 6 services (map version 7).");
+}
+
+TEST(Critical, ACallerThatIsNotShownToWaitCountsHalf) {
+  pb::Map map;
+  for (const char* caller : {"a", "b", "c"}) AddEdge(map, caller, "queue");
+  for (const char* caller : {"a", "b"}) AddWait(map, caller, "db", 1);
+  EXPECT_EQ(RankByLoss(GraphOf(map), {}).services(0).name(), "db");
+  EXPECT_EQ(RankByLoss(GraphOf(map), {.sort = "hit"}).services(0).name(), "queue");
 }
 
 TEST(Critical, AHostsLossSpreadsOnlyFromWhatRunsNowhereElse) {

@@ -84,7 +84,8 @@ bool IsNeeded(const Loss& service) { return service.hit + service.entry_points >
 
 bool IsWorse(const Loss& a, const Loss& b) {
   const auto weight = [](const Loss& loss) {
-    return std::tuple(loss.hit + loss.down.size(), loss.waiting, loss.users_per_s.low, loss.weakened);
+    return std::tuple(loss.hit + loss.waiting + 2 * loss.down.size(), loss.hit, loss.users_per_s.low,
+                      loss.weakened);
   };
   return std::pair(weight(b), a.name) < std::pair(weight(a), b.name);
 }

@@ -27,7 +27,7 @@ struct Loss {
   uint32_t weakened = 0;
 };
 
-// Whether the first matters more.
+// Whether the first matters more. A service that is hit counts half, unless it is shown to wait.
 bool IsWorse(const Loss& a, const Loss& b);
 
 // For Graph::Derived.

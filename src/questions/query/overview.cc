@@ -16,7 +16,7 @@ using Members = std::map<std::string_view, std::vector<ServiceId>>;
 
 constexpr size_t kHubsListed = 12;
 constexpr size_t kLinksListed = 2000;
-constexpr size_t kNeighboursDrawn = 8;
+constexpr size_t kNeighboursOnASide = 4;
 constexpr uint32_t kNowhere = UINT32_MAX;
 
 struct CallCounts {
@@ -117,11 +117,13 @@ void Open(const Graph& graph, std::span<const ServiceId> inside, std::vector<uin
   const auto touches = [&](Ends ends) {
     return std::min(ends.first, ends.second) < drawn.size() && std::max(ends.first, ends.second) != kNowhere;
   };
-  absl::flat_hash_map<uint32_t, uint32_t> neighbours;
+  // A group that both calls and is called has a node on each side, so that no path seems to lead through it.
+  std::array<absl::flat_hash_map<uint32_t, uint32_t>, 2> sides;
   for (auto [ends, counts] : CountCalls(graph, position, touches)) {
     uint32_t& far = ends.first > ends.second ? ends.first : ends.second;
     if (far >= drawn.size()) {
-      if (!neighbours.contains(far) && neighbours.size() == kNeighboursDrawn) continue;
+      auto& neighbours = sides[ends.first > ends.second];
+      if (!neighbours.contains(far) && neighbours.size() == kNeighboursOnASide) continue;
       const auto [node, added] = neighbours.try_emplace(far, opened.nodes_size());
       if (added) opened.add_nodes()->set_name(overview.groups(far - drawn.size()).name());
       far = node->second;

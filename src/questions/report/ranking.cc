@@ -107,7 +107,7 @@ Report DescribeForPeople(const pb::Ranking& answer) {
   }
   if (!report.tables.empty()) {
     report.tables[0].notes.emplace_back(
-        "HITS counts the services whose calls lead there, and WAITING those shown to wait at each step.");
+        "HITS are the services whose calls lead there. Those shown to be WAITING count twice in the rank.");
   }
   return report;
 }

@@ -7,18 +7,18 @@ import { link, relink } from "./links";
 import { Group, Link } from "./types";
 
 const MOST_GROUPS = 24;
-/** Beyond this many lines, each node keeps only its busiest in and out. */
+/** Beyond this many lines, a node keeps only its busiest in and out. */
 const MOST_LINES = 60;
 const SERVICE_BOX = { width: 124, height: 28, letters: 15 };
 const GROUP_BOX = { width: 140, height: 40, letters: 18 };
 
 export const groupName = (name: string) => name || "(none)";
 
-function vertex({ name, services, entry_point_count }: Group, key: string, isService: boolean, box: typeof GROUP_BOX): Vertex {
+function vertex({ name, services, entry_point_count }: Group, key: string, isService: boolean, marked: boolean, box: typeof GROUP_BOX): Vertex {
   const detail = !isService && services.length > 0 && count(services.length, "service");
   const entry = entry_point_count > 0 && (isService ? "an entry point" : count(entry_point_count, "entry point"));
   const draw = (x: number, y: number) => (
-    <svg-a href={isService ? link("service", { name }) : relink({ group: name })} class={`node${isService ? "" : " group"}${entry ? " entry" : ""}`}>
+    <svg-a href={isService ? link("service", { name }) : relink({ group: name })} class={`node${isService ? "" : " group"}${marked ? " entry" : ""}`}>
       <title>{[groupName(name), detail, entry].filter(Boolean).join(", ")}</title>
       <rect x={x - box.width / 2} y={y - box.height / 2} width={box.width} height={box.height} rx={isService ? 6 : 14} />
       <text x={x} y={detail ? y - 8 : y}>{clip(groupName(name), box.letters)}</text>
@@ -28,11 +28,13 @@ function vertex({ name, services, entry_point_count }: Group, key: string, isSer
   return { name: key, draw };
 }
 
-function busiest(links: Link[]): Link[] {
-  if (links.length <= MOST_LINES) return links;
-  const sorted = [...links].sort((a, b) => b.calls_per_s - a.calls_per_s);
+/** Calls between single services come before the rest. */
+function busiest(links: Link[], serviceCount: number): Link[] {
+  if (links.length <= (serviceCount > 0 ? MOST_LINES : MOST_GROUPS)) return links;
+  const isInner = ({ from, to }: Link) => Number(Math.max(from, to) < serviceCount);
+  const sorted = [...links].sort((a, b) => isInner(b) - isInner(a) || b.calls_per_s - a.calls_per_s);
   const isFirst = (call: Link, end: "from" | "to") => sorted.find((other) => other[end] === call[end]) === call;
-  return sorted.filter((call) => isFirst(call, "from") || isFirst(call, "to"));
+  return sorted.filter((call, i) => (isInner(call) && i < MOST_LINES) || isFirst(call, "from") || isFirst(call, "to"));
 }
 
 const isOptional = ({ edges, seen, declared, optional }: Link) => optional === edges + seen + declared;
@@ -47,7 +49,7 @@ function describe({ edges, waits, seen, declared, optional, calls_per_s }: Link)
 export function callGraph(label: string, nodes: Group[], links: Link[], serviceCount: number): Child {
   const bySize = [...nodes.keys()].slice(serviceCount).sort((a, b) => nodes[b].services.length - nodes[a].services.length);
   const left = new Set(bySize.slice(MOST_GROUPS));
-  const lines = busiest(links.filter(({ from, to }) => !left.has(from) && !left.has(to)));
+  const lines = busiest(links.filter(({ from, to }) => !left.has(from) && !left.has(to)), serviceCount);
   const box = serviceCount > 0 ? SERVICE_BOX : GROUP_BOX;
   const most = Math.max(1e-9, ...lines.map((call) => call.calls_per_s));
   const arrows = lines.map((call): Arrow => {
@@ -61,12 +63,16 @@ export function callGraph(label: string, nodes: Group[], links: Link[], serviceC
     );
     return { from: String(call.from), to: String(call.to), draw };
   });
-  const vertices = nodes.flatMap((node, i) => (left.has(i) ? [] : [vertex(node, String(i), i < serviceCount, box)]));
+  // Where nearly every box has an entry point, a mark would say nothing.
+  const telling = nodes.filter((node) => node.entry_point_count > 0).length <= 0.75 * nodes.length;
+  const isEntry = (node: Group) => telling && node.entry_point_count > 0;
+  const vertices = nodes.flatMap((node, i) => (left.has(i) ? [] : [vertex(node, String(i), i < serviceCount, isEntry(node), box)]));
   const notes = [
-    "Calls run from left to right, and a thicker line carries more of them. Users come in at the outlined boxes.",
+    "Calls run from left to right, and a thicker line carries more of them.",
+    nodes.some(isEntry) && "Orange marks the entry points.",
     lines.some(isOptional) && "A ring marks calls that are declared optional.",
     left.size > 0 && `These are the ${MOST_GROUPS} largest of ${count(nodes.length, "group")}.`,
-    lines.length < links.length && "Each box has only its busiest lines.",
+    lines.length < links.length && "Only the busiest lines are drawn.",
     nodes.length > serviceCount && "Click a group to open it.",
   ];
   return [callLegend(lines.map(standingOf)), layers(label, box, vertices, arrows), <p class="more">{notes.filter(Boolean).join(" ")}</p>];

@@ -8,7 +8,7 @@ import { Rank } from "./types";
 /** Each has the name by which the API sorts it. */
 export type RankColumns = Record<string, Column<Rank>>;
 
-export const RANK_LEGEND = "Hits counts the services whose calls lead there, and Waiting those shown to wait at each step.";
+export const RANK_LEGEND = "Hits are the services whose calls lead there. Those shown to be waiting count twice in the rank.";
 
 const singlePoint = (row: Rank) => row.single_point && badge("single point");
 

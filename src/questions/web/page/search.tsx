@@ -14,7 +14,7 @@ export function searchBox(): HTMLElement {
   const list = <div id="matches" role="listbox" onmousedown={(event: Event) => event.preventDefault()} />;
   const input = (
     <input type="search" role="combobox" aria-controls="matches" aria-label="Search" autocomplete="off" spellcheck="false"
-      placeholder="Find a service, host, address or label   /" />
+      placeholder="Service, host or address   /" />
   ) as HTMLInputElement;
   let chosen = 0;
   let searching = Promise.resolve();

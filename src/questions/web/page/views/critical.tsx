@@ -39,6 +39,7 @@ function filters(params: URLSearchParams): Child {
   single.addEventListener("change", apply);
   return [
     params.has("group") && <a class="chip" href={relink({ group: null })} title="Show all groups">{params.get("group") || "(none)"} ✕</a>,
+    params.has("sort") && <a href={relink({ sort: null, reverse: null })}>Sort by rank</a>,
     <label>{single} Single points only</label>,
     <form onsubmit={apply}>{match}</form>,
   ];
@@ -50,7 +51,7 @@ export const criticalView: Viewer = async (params) => {
   const answer = await get("critical", { ...question, limit: MOST_ROWS });
   const { version } = answer;
   const [rows, total, columns] = partsOf(answer, list);
-  const sort = list === "entry-points" && answer.sort === "hit" ? "users" : answer.sort;
+  const sort = list === "entry-points" && answer.sort === "rank" ? "users" : answer.sort;
   const tabs = Object.keys(LISTS).map((name) => (
     <a class="chip" href={link("critical", { list: name })} aria-current={name === list && "true"}>{name.replace("-", " ")}</a>
   ));

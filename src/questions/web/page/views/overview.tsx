@@ -3,7 +3,7 @@ import { callGraph, groupName } from "../call_graph";
 import { Child, Fragment, h } from "../dom";
 import { count, number } from "../format";
 import { link, Params, relink } from "../links";
-import { card, Column, heading, names, picker, saveButton, summaryHeading, table, unknowns } from "../parts";
+import { card, Column, heading, names, picker, saveButton, serviceLink, summaryHeading, table, unknowns } from "../parts";
 import { placeColumns, RANK_LEGEND, SERVICE_COLUMNS } from "../ranks";
 import { Answers, Rank } from "../types";
 import { View, Viewer } from "./view";
@@ -21,13 +21,17 @@ function serviceCard(title: string, { services, service_count }: Answers["critic
   return rankCard(title, services, service_count, Object.values(SERVICE_COLUMNS), question, <p class="more">{RANK_LEGEND}</p>);
 }
 
-function otherCards(ranking: Answers["critical"]): Child {
+function otherCards(ranking: Answers["critical"], singles: Answers["critical"]): Child {
   const places = (scope: "host" | "site") => Object.values(placeColumns(scope));
-  const { name, users, hosts } = SERVICE_COLUMNS;
+  const name: Column<Rank> = ["Service", (row) => serviceLink(row.name)];
+  const { hit, users, hosts } = SERVICE_COLUMNS;
   return [
+    <div class="columns">
+      {rankCard("Single points of failure", singles.services, singles.service_count, [name, hit, ["Runs on", (row) => row.words.runs_on]], { single_points: "true" })}
+      {rankCard("Entry points", ranking.entry_points.slice(0, OTHERS_SHOWN), ranking.entry_point_count, [name, users, hosts], { list: "entry-points" })}
+    </div>,
     rankCard("Hosts", ranking.hosts.slice(0, OTHERS_SHOWN), ranking.host_count, places("host"), { list: "hosts" }),
     ranking.site_count > 1 && rankCard("Sites", ranking.sites.slice(0, OTHERS_SHOWN), ranking.site_count, places("site"), { list: "sites" }),
-    rankCard("Entry points", ranking.entry_points.slice(0, OTHERS_SHOWN), ranking.entry_point_count, [name, users, hosts], { list: "entry-points" }),
   ];
 }
 
@@ -66,17 +70,18 @@ async function groupView({ version, by, groups, unknowns: gaps }: Overview, { na
 }
 
 export const overviewView: Viewer = async (params) => {
-  const [overview, ranking] = await Promise.all([
+  const [overview, ranking, singles] = await Promise.all([
     get("overview", { by: params.get("by"), group: params.get("group") }),
     get("critical", { limit: SERVICES_SHOWN }),
+    get("critical", { list: "services", single_points: "true", limit: OTHERS_SHOWN }),
   ]);
   if (overview.opened) return groupView(overview, overview.opened);
   const body = (
     <>
       {summaryHeading("Overview", "What matters most", ranking.summary)}
       {serviceCard("Services", ranking)}
+      {otherCards(ranking, singles)}
       {pictureCard(overview)}
-      {otherCards(ranking)}
       {unknowns(ranking.unknowns)}
     </>
   );
