@@ -7,6 +7,7 @@
 #include "plumbing/base/clock.h"
 #include "questions/query/moment.h"
 #include "questions/query/saved_maps.h"
+#include "questions/source/side_by_side.h"
 
 namespace ripplemap {
 namespace {
@@ -55,18 +56,24 @@ void RunDiff(const Options& options) {
     return;
   std::unique_ptr<Control> control;
   const auto load = [&](const std::string& side) -> std::shared_ptr<const pb::Map> {
-    if (IsFile(side)) return KeepUntilExit(std::make_shared<pb::Map>(ReadMapFile(side)));
+    if (IsFile(side)) return std::make_shared<pb::Map>(ReadMapFile(side));
     if (side == "0") return std::make_shared<pb::Map>();
     if (!control) control = options.source.Open();
     if (side.empty()) return options.MapFrom(*control);
     const uint32_t version = query::VersionAt(*control, side, SystemClock().Now());
     return version == 0 ? std::make_shared<pb::Map>() : control->GetMap(version);
   };
-  const query::Graph before(load(options.before));
-  const query::Graph after(load(options.after));
+  std::array<std::shared_ptr<const pb::Map>, 2> maps;
+  std::optional<query::Graph> before;
+  std::optional<query::Graph> after;
+  // Only one side may open the source.
+  SideBySide(IsFile(options.before) || IsFile(options.after),
+             {[&] { before.emplace(maps[0] = load(options.before)); },
+              [&] { after.emplace(maps[1] = load(options.after)); }});
+  std::ranges::for_each(maps, KeepUntilExit);
   // A map that was never published has no number.
-  if (before.map().version() != kNewestVersion) query::RequireOneMapEach(before.map(), after.map());
-  Show(options, query::FindDiff(before, after, options.limit(), options.change));
+  if (before->map().version() != kNewestVersion) query::RequireOneMapEach(before->map(), after->map());
+  Show(options, query::FindDiff(*before, *after, options.limit(), options.change));
 }
 
 }  // namespace

@@ -50,6 +50,11 @@ class CommandsTest(CommandCase):
         files = [self.save(to, {"version": 1, "edges": [{**EDGE, "to": to}]}) for to in ("auth", "db")]
         self.assertIn("both version 1", self.run_command("diff", *files, exit_code=1).stderr)
 
+    def test_diff_takes_one_version_with_the_rates_of_two_times(self) -> None:
+        edges = [{**EDGE, "calls_per_s": rate, "calls_range": {"low": rate}} for rate in (1, 2)]
+        files = [self.save(f"{i}.json", {"version": 1, "edges": [edge]}) for i, edge in enumerate(edges)]
+        self.assertEqual(self.ask("diff", *files)["change_count"], 0)
+
     def test_csv_keeps_suspects_and_warnings_on_stderr(self) -> None:
         blast = self.run_command("blast-radius", "ledger", SHOP, "--format=csv")
         self.assertIn("in doubt: auth", blast.stderr)

@@ -24,12 +24,22 @@ constexpr Micros kIndexingPause = 500 * kMillisecond;
 
 GraphCache::GraphCache(Control& control)
     : control_(control), indexer_(kIndexingPause, [this](const std::stop_token&) {
-        if (SystemClock().Steady() < index_until_) IndexNewest();
+        const Micros now = SystemClock().Steady();
+        if (now < std::max<Micros>(index_until_, index_published_until_))
+          IndexAhead(now < index_published_until_);
+        FreeReplaced();
       }) {}
 
-void GraphCache::IndexNewest() {
+void GraphCache::FreeReplaced() {
+  std::shared_ptr<const query::Graph> replaced;  // it outlives the lock
+  const std::scoped_lock lock(current_mutex_);
+  replaced = std::move(replaced_);
+}
+
+void GraphCache::IndexAhead(bool published_too) {
   try {
     FindCurrent();
+    if (!published_too) return;
     const pb::VersionList newest = control_.ListVersions(kNewestVersion, kVersionsIndexedAhead);
     for (const pb::VersionSummary& summary : newest.versions()) Find(summary.version());
   } catch (const Error& error) {
@@ -52,7 +62,7 @@ std::shared_ptr<const query::Graph> GraphCache::Kept(uint32_t version) {
 }
 
 std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
-  index_until_ = SystemClock().Steady() + kInterest;
+  index_published_until_ = SystemClock().Steady() + kInterest;
   if (version == kNewestVersion) return Find(version);
   if (auto graph = Kept(version)) return graph;
   const std::scoped_lock admitting(admitting_);
@@ -81,7 +91,7 @@ std::shared_ptr<const query::Graph> GraphCache::FindCurrent() {
   const std::scoped_lock lock(current_mutex_);
   if (!current_ || current_->map().version() != list.versions(0).version() ||
       current_rates_id_ != list.rates_id()) {
-    current_ = Index(control_.GetCurrentMap());
+    replaced_ = std::exchange(current_, Index(control_.GetCurrentMap()));
     current_rates_id_ = list.rates_id();
   }
   return current_;

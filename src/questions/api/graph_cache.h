@@ -27,7 +27,7 @@ class GraphCache {
   // a rule or an open page compares each new one with it.
   std::shared_ptr<const query::Graph> GetAnother(uint32_t version);
   // Does at once what it would soon do anyway.
-  void IndexNewest();
+  void IndexNewest() { IndexAhead(/*published_too=*/true); }
 
  private:
   std::shared_ptr<const query::Graph> Find(uint32_t version);
@@ -38,6 +38,8 @@ class GraphCache {
   std::shared_ptr<const query::Graph> Use(uint32_t version);
 
   std::shared_ptr<const query::Graph> Index(std::shared_ptr<const pb::Map> map);
+  void IndexAhead(bool published_too);
+  void FreeReplaced();
   size_t CountEvictedInUse();
 
   Control& control_;
@@ -49,10 +51,14 @@ class GraphCache {
   std::mutex current_mutex_;  // held while it loads, so that all readers share one load
   std::shared_ptr<const query::Graph> current_;
   std::string current_rates_id_;
+  std::shared_ptr<const query::Graph> replaced_;  // the indexer frees it, so that no question waits for that
   std::mutex last_mutex_;
   std::weak_ptr<const query::Graph> last_;  // to be indexed
   std::atomic<uint32_t> compared_ = 0;
-  std::atomic<Micros> index_until_ = 0;  // by the steady clock
+  // By the steady clock. Most questions need only the current rates, and not the versions as they were
+  // published.
+  std::atomic<Micros> index_until_ = 0;
+  std::atomic<Micros> index_published_until_ = 0;
   Repeater indexer_;
 };
 

@@ -38,7 +38,7 @@ struct Estate {
   const Graph& graph;
   SelectorIndex selectors;
   query::Gaps gaps;
-  query::SuspectPaths paths;
+  const query::SuspectPaths& paths;
   size_t limit;
 };
 
@@ -302,7 +302,7 @@ pb::RuleCheck CheckRules(const Graph& graph, const NeverRules& rules, const Earl
   check.set_version(graph.map().version());
   if (rules.empty()) return check;
   const Estate estate = {graph, SelectorIndex(graph), query::Gaps(graph),
-                         query::SuspectPaths(graph, query::Towards::kCallers), limit};
+                         query::SuspectPaths::Of(graph, query::Towards::kCallers), limit};
   std::map<std::string, std::vector<int>> by_moment;
   std::map<std::vector<std::string>, std::vector<int>> by_dependency;
   std::vector<std::vector<int>> jobs;

@@ -49,7 +49,7 @@ class Writer {
                         .calls = failure.calls,
                         .hosts = failure.hosts,
                         .fail = question.slow_ms == 0}),
-        suspects_(SuspectPaths(graph, Towards::kCallers).Find(spread_)),
+        suspects_(SuspectPaths::Of(graph, Towards::kCallers).Find(spread_)),
         amounts_(FindAmounts(spread_, suspects_.calls)),
         answer_(answer) {}
 

@@ -100,7 +100,7 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
   std::vector<double> shares(graph.size());
   shares[asked] = 1;
   const Spread spread(graph, {.shares = shares, .towards = Towards::kCallees});
-  const Suspects suspects = SuspectPaths(graph, Towards::kCallees).Find(spread);
+  const Suspects suspects = SuspectPaths::Of(graph, Towards::kCallees).Find(spread);
   std::vector<Amount> amounts = FindAmounts(spread, suspects.calls);
   amounts[asked] = {{.gain = Interval::Exactly(1)}, {.most_hit_per_s = Interval::kEndless}};
 

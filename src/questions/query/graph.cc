@@ -2,6 +2,8 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <atomic>
 #include <iterator>
@@ -12,8 +14,8 @@
 #include "questions/query/names.h"
 #include "questions/query/observed_catalog.h"
 #include "questions/query/step_rates.h"
-#include "questions/source/in_pieces.h"
 #include "questions/source/map_summary.h"
+#include "questions/source/side_by_side.h"
 
 namespace ripplemap::query {
 namespace {
@@ -21,6 +23,7 @@ namespace {
 constexpr size_t kAbsent = SIZE_MAX;
 constexpr size_t kEntriesAtOnce = 8192;
 constexpr size_t kServicesAtOnce = 1024;
+constexpr size_t kPiecesOfCallers = 8;
 constexpr double kEntryShare = 0.1;
 // A service's own rate and its callers' are each good to a tenth.
 constexpr double kRatesMayDiffer = 1.2;
@@ -90,6 +93,17 @@ std::vector<uint32_t> PlacesByRate(std::span<const double> rates) {
   return places;
 }
 
+// Faulting in small pages took a fifth of the time that only one core can work on a large index.
+void ResizeInHugePages(size_t count, std::vector<Channel>& channels) {
+  constexpr size_t kHugePage = size_t{2} << 20;
+  channels.reserve(count);
+  void* begin = channels.data();
+  size_t bytes = count * sizeof(Channel);
+  if (std::align(kHugePage, kHugePage, begin, bytes) != nullptr)
+    madvise(begin, bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
+  channels.resize(count);
+}
+
 }  // namespace
 
 Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
@@ -120,26 +134,36 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
   for (const pb::Untested& untested : map_->untested()) {
     if (const ServiceId id = Intern(untested.service()); id != kNoService) nodes_[id].untested = true;
   }
-  unheard_ = HostsNamed(catalog_, map_->unheard_hosts());
-  silent_ = HostsNamed(catalog_, map_->silent_hosts());
-  watched_ = HostsNamed(catalog_, map_->watched_hosts());
-  partly_watched_ = HostsNamed(catalog_, map_->partly_watched_hosts());
-  sees_unix_ = HostsNamed(catalog_, map_->unix_hosts());
   IndexUnexplained();
-  IndexUnlisted();
-  for (const auto& [name, rate] : map_->requests_per_s()) {
-    if (const ServiceId id = Find(name); id != kNoService && rate > 0)
-      nodes_[id].requests_range = nodes_[id].requests_per_s = Interval::Exactly(rate);
-  }
-  for (const auto& [name, range] : map_->request_ranges()) {
-    if (const ServiceId id = Find(name); id != kNoService) nodes_[id].requests_range = IntervalIn(range);
-  }
-  IndexCeilings();
-  IndexTraces();
+  // Every name now has its node, and each of these writes to fields of its own.
+  const auto list_channels = [this] {
+    for (const Channel& channel : unexplained_) {
+      if (channel.to != kNoService) nodes_[channel.to].unexplained.push_back(&channel);
+    }
+  };
+  const auto read_rates = [this] {
+    for (const auto& [name, rate] : map_->requests_per_s()) {
+      if (const ServiceId id = Find(name); id != kNoService && rate > 0)
+        nodes_[id].requests_range = nodes_[id].requests_per_s = Interval::Exactly(rate);
+    }
+    for (const auto& [name, range] : map_->request_ranges()) {
+      if (const ServiceId id = Find(name); id != kNoService) nodes_[id].requests_range = IntervalIn(range);
+    }
+  };
+  const auto read_hosts = [this] {
+    unheard_ = HostsNamed(catalog_, map_->unheard_hosts());
+    silent_ = HostsNamed(catalog_, map_->silent_hosts());
+    watched_ = HostsNamed(catalog_, map_->watched_hosts());
+    partly_watched_ = HostsNamed(catalog_, map_->partly_watched_hosts());
+    sees_unix_ = HostsNamed(catalog_, map_->unix_hosts());
+  };
+  SideBySide(
+      nodes_.size() > kServicesAtOnce,
+      {list_channels, read_rates, read_hosts, [this] { IndexTraces(); }, [this] { IndexCeilings(); },
+       [this] { IndexUnlisted(); }, [&] { SortNames(HasCatalogOf(earlier, *map_) ? earlier : nullptr); }});
   IndexSteps();
   MarkImpliedWaits();
   MarkOptionalLeaps();
-  SortNames(HasCatalogOf(earlier, *map_) ? earlier : nullptr);
 }
 
 void Graph::SortNames(const Graph* earlier) {
@@ -198,7 +222,7 @@ void Graph::IndexUnexplained() {
   ForEachInPieces(rates.size(), kEntriesAtOnce,
                   [&](size_t i) { rates[i] = RateOf(entries[static_cast<int>(i)]); });
   const std::vector<uint32_t> places = PlacesByRate(rates);
-  unexplained_.resize(places.size());
+  ResizeInHugePages(places.size(), unexplained_);
   std::atomic<bool> has_strangers = false;
   const auto index = [&](size_t i) {
     const pb::Unexplained& traffic = entries[static_cast<int>(i)];
@@ -220,9 +244,6 @@ void Graph::IndexUnexplained() {
       if (channel.from == kNoService) Intern(channel.traffic->from());
     }
     ForEachInPieces(places.size(), kEntriesAtOnce, index);
-  }
-  for (const Channel& channel : unexplained_) {
-    if (channel.to != kNoService) nodes_[channel.to].unexplained.push_back(&channel);
   }
 }
 
@@ -295,20 +316,32 @@ void Graph::IndexSteps() {
     std::vector<size_t> places(nodes_.size(), kAbsent);
     for (ServiceId to = begin; to < end; ++to) AddSteps(to, places);
   });
+  // Each piece of the callers picks its own steps out of this short list, which has the calls before the
+  // leaps.
+  struct Step {
+    ServiceId from;
+    ServiceId to;
+    const Call* call;
+  };
+  std::array<std::vector<Step>, 2> steps;
   std::vector<uint32_t> counts(nodes_.size());
-  for (const Node& node : nodes_) {
-    for (const Call& step : node.steps_into) ++counts[step.other];
-  }
-  for (ServiceId id = 0; id < nodes_.size(); ++id) nodes_[id].steps_from.reserve(counts[id]);
-  for (const bool leaps : {false, true}) {
-    for (ServiceId to = 0; to < nodes_.size(); ++to) {
-      for (const Call& step : leaps ? StepsInto(to).subspan(nodes_[to].caller_count) : Callers(to)) {
-        Node& caller = nodes_[step.other];
-        caller.steps_from.emplace_back(step).other = to;
-        caller.callee_count += !leaps;
-      }
+  for (ServiceId to = 0; to < nodes_.size(); ++to) {
+    for (const Call& step : nodes_[to].steps_into) {
+      steps[step.leap].push_back({step.other, to, &step});
+      ++counts[step.other];
     }
   }
+  InPieces(nodes_.size(), std::max(kServicesAtOnce, nodes_.size() / kPiecesOfCallers + 1),
+           [&](size_t begin, size_t end) {
+             for (ServiceId id = begin; id < end; ++id) nodes_[id].steps_from.reserve(counts[id]);
+             for (const bool leaps : {false, true}) {
+               for (const Step& step : steps[leaps]) {
+                 if (step.from < begin || step.from >= end) continue;
+                 nodes_[step.from].steps_from.emplace_back(*step.call).other = step.to;
+                 nodes_[step.from].callee_count += !leaps;
+               }
+             }
+           });
 }
 
 void Graph::MarkImpliedWaits() {

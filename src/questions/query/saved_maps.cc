@@ -20,8 +20,8 @@ void RequireOneMapEach(const pb::Map& a, const pb::Map& b) {
   google::protobuf::util::MessageDifferencer differencer;
   // A version may be saved with the rates of a later time.
   for (const auto* type : {pb::Map::descriptor(), pb::Edge::descriptor(), pb::Unexplained::descriptor()}) {
-    for (const char* name :
-         {"requests_per_s", "connections_per_s", "calls_per_s", "calls_per_request", "few_calls"}) {
+    for (const char* name : {"requests_per_s", "connections_per_s", "calls_per_s", "calls_per_request",
+                             "few_calls", "request_ranges", "requests_range", "calls_range"}) {
       if (const auto* field = type->FindFieldByName(name)) differencer.IgnoreField(field);
     }
   }

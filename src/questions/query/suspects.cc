@@ -7,12 +7,14 @@
 #include "engine/catalog/prefix.h"
 #include "engine/catalog/transport.h"
 #include "questions/query/unknowns.h"
+#include "questions/source/in_pieces.h"
 
 namespace ripplemap::query {
 namespace {
 
 // A wider range of clients stands for a crowd, and says nothing of one address in it.
 constexpr int kWidestRangeOfRelays = 8;
+constexpr size_t kChannelsAtOnce = 8192;
 constexpr uint32_t kNoLink = UINT32_MAX;
 // The table of seen calls gives a host's programs this name once it has too many.
 constexpr std::string_view kOtherPrograms = "other programs";
@@ -163,6 +165,7 @@ class SuspectPaths::Search {
 
 SuspectPaths::SuspectPaths(const Graph& graph, Towards towards)
     : graph_(graph),
+      first_channel_(graph.unexplained().data()),
       towards_(towards),
       unseen_(FindUnseen(graph)),
       link_of_(graph.unexplained().size(), kNoLink) {
@@ -178,15 +181,34 @@ SuspectPaths::SuspectPaths(const Graph& graph, Towards towards)
   for (const pb::UnlistedServer& server : graph.map().unlisted_servers())
     servers_[{graph.catalog().FindHost(server.host()), server.port(), server.udp(), server.path()}].push_back(
         &server);
-  for (const Channel& channel : graph.unexplained()) {
-    if ((channel.to != kNoService && channel.IsKnownCall()) || IsLeftOver(channel)) continue;
-    link_of_[PlaceOf(channel)] = AddLink({&channel, ClientsOf(channel), ServersOf(channel)});
+  const std::span<const Channel> channels = graph.unexplained();
+  std::vector<Facts> facts(channels.size());
+  ForEachInPieces(facts.size(), kChannelsAtOnce, [&](size_t i) {
+    const Channel& channel = channels[i];
+    facts[i] = {channel.traffic->lead(), channel.traffic->transport() == kUnix,
+                !(channel.to != kNoService && channel.IsKnownCall()) && !IsLeftOver(channel)};
+  });
+  links_.reserve(links_.size() + 2 * std::ranges::count(facts, true, &Facts::is_link));
+  for (size_t i = 0; i < facts.size(); ++i) {
+    if (facts[i].is_link)
+      link_of_[i] = AddLink({&channels[i], ClientsOf(channels[i]), ServersOf(channels[i])});
   }
   for (const pb::Unresolved& ripple : graph.map().unresolved()) {
     if (!ripple.from().empty() && !ripple.to().empty())
       AddLink({.clients = {graph.Find(ripple.from())}, .servers = {graph.Find(ripple.to())}});
   }
-  AddWaysBack();
+  AddWaysBack(facts);
+}
+
+const SuspectPaths& SuspectPaths::Of(const Graph& graph, Towards towards) {
+  struct ToCallers : SuspectPaths {
+    explicit ToCallers(const Graph& graph) : SuspectPaths(graph, Towards::kCallers) {}
+  };
+  struct ToCallees : SuspectPaths {
+    explicit ToCallees(const Graph& graph) : SuspectPaths(graph, Towards::kCallees) {}
+  };
+  if (towards == Towards::kCallers) return graph.Derived<ToCallers>();
+  return graph.Derived<ToCallees>();
 }
 
 uint32_t SuspectPaths::AddLink(Link link) {
@@ -197,13 +219,13 @@ uint32_t SuspectPaths::AddLink(Link link) {
 }
 
 // A server's agent times nothing on a Unix socket, so a client there may wait unseen.
-std::vector<pb::Serving> SuspectPaths::FindServing() const {
+std::vector<pb::Serving> SuspectPaths::FindServing(std::span<const Facts> facts) const {
   std::vector<pb::Serving> serving(graph_.size());
   for (const auto& [name, shown] : graph_.map().serving()) {
     if (const ServiceId id = graph_.Find(name); id != kNoService) serving[id] = shown;
   }
   for (const Channel& channel : graph_.unexplained()) {
-    if (channel.traffic->transport() == kUnix && channel.to != kNoService && serving[channel.to] == pb::ALONE)
+    if (facts[PlaceOf(channel)].over_unix && channel.to != kNoService && serving[channel.to] == pb::ALONE)
       serving[channel.to] = pb::SERVING_UNKNOWN;
   }
   return serving;
@@ -212,12 +234,12 @@ std::vector<pb::Serving> SuspectPaths::FindServing() const {
 // A way back is open unless its client is shown to lead at a server that isn't seen to relay, or its server
 // is shown to answer alone. It makes suspects if its client is led, and the server isn't seen to keep nobody
 // waiting. A wait that is passed on counts as the one that it serves, as when a worker polls through a proxy.
-void SuspectPaths::AddWaysBack() {
-  const std::vector<pb::Serving> serving = FindServing();
+void SuspectPaths::AddWaysBack(std::span<const Facts> facts) {
+  const std::vector<pb::Serving> serving = FindServing(facts);
   // The waits of these may be for requests of their own, whose times are unknown.
   absl::flat_hash_set<Party> serve_untimed;
   for (const Channel& channel : graph_.unexplained()) {
-    if (channel.traffic->lead() == pb::UNTIMED && channel.traffic->transport() == kUnix)
+    if (const Facts& its = facts[PlaceOf(channel)]; its.lead == pb::UNTIMED && its.over_unix)
       serve_untimed.insert(channel.to);
   }
   std::vector<Link> led;
@@ -239,12 +261,13 @@ void SuspectPaths::AddWaysBack() {
     AddLink(std::move(link));
   };
   for (const pb::Edge& edge : graph_.map().edges()) {
-    const ServiceId to = graph_.Find(edge.to());
-    if (edge.kind() == "calls" && (edge.lead() != pb::CLIENT_LEADS || serving[to] > pb::ALONE))
+    if (edge.kind() != "calls") continue;
+    if (const ServiceId to = graph_.Find(edge.to());
+        edge.lead() != pb::CLIENT_LEADS || serving[to] > pb::ALONE)
       add(edge.lead(), {.clients = {graph_.Find(edge.from())}, .servers = {to}});
   }
   for (const Channel& channel : graph_.unexplained()) {
-    const pb::Lead lead = channel.traffic->lead();
+    const pb::Lead lead = facts[PlaceOf(channel)].lead;
     if (lead != pb::CLIENT_LEADS || (channel.to != kNoService && serving[channel.to] > pb::ALONE))
       add(lead, {&channel, ClientsOf(channel), ServersOf(channel)});
   }

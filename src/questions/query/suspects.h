@@ -42,6 +42,8 @@ void ListSuspects(const Graph& graph, const Suspects& suspects, size_t limit, au
 class SuspectPaths {
  public:
   SuspectPaths(const Graph& graph, Towards towards);
+  // The graph's own, which all questions share.
+  static const SuspectPaths& Of(const Graph& graph, Towards towards);
 
   // The services that may have sent it. A named program may be any service of its host that has no traffic.
   absl::InlinedVector<ServiceId, 4> SendersOf(const Channel& channel) const;
@@ -68,6 +70,13 @@ class SuspectPaths {
     bool back = false;     // the servers wait for the clients
     bool unshown = false;  // nothing shows that they do, or rules it out
   };
+  // What the search needs of a channel's entry. Those lie all over the memory, so several cores read them
+  // first.
+  struct Facts {
+    pb::Lead lead : 8;
+    bool over_unix;
+    bool is_link;
+  };
   class Search;
 
   // What a machine's unknown programs take, any of its programs may have taken. What they send, any may have
@@ -78,14 +87,15 @@ class SuspectPaths {
   Parties ClientsOf(const Channel& channel);
   Parties ServersOf(const Channel& channel);
   bool IsLeftOver(const Channel& channel) const;
-  size_t PlaceOf(const Channel& channel) const { return &channel - graph_.unexplained().data(); }
+  size_t PlaceOf(const Channel& channel) const { return &channel - first_channel_; }
   uint32_t AddLink(Link link);
-  std::vector<pb::Serving> FindServing() const;  // by service
-  void AddWaysBack();
+  std::vector<pb::Serving> FindServing(std::span<const Facts> facts) const;  // by service
+  void AddWaysBack(std::span<const Facts> facts);
   template <typename Visit>
   void ForEachAtEnd(const Link& link, bool waiting, const Visit& visit) const;
 
   const Graph& graph_;
+  const Channel* first_channel_;
   Towards towards_;
   ServiceSet unseen_;
   std::vector<uint32_t> link_of_;  // by channel

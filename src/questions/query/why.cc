@@ -127,7 +127,7 @@ std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
   const Spread spread(graph, {.shares = shares});
   if (!spread.Reached(from)) {
     const bool suspect =
-        std::ranges::count(SuspectPaths(graph, Towards::kCallers).Find(spread).services, from) > 0;
+        std::ranges::count(SuspectPaths::Of(graph, Towards::kCallers).Find(spread).services, from) > 0;
     return suspect ? " It may still depend on it: through a call in doubt, a relay, or a server that waits "
                      "for its client."
                    : "";

@@ -9,8 +9,8 @@
 #include <set>
 
 #include "questions/source/current_rates.h"
-#include "questions/source/in_pieces.h"
 #include "questions/source/packing.h"
+#include "questions/source/side_by_side.h"
 #include "questions/source/stored_leases.h"
 #include "questions/source/tidy_entries.h"
 
@@ -20,8 +20,17 @@ namespace {
 using google::protobuf::Arena;
 using google::protobuf::FieldDescriptor;
 
+constexpr size_t kManySections = 1000;
+
 void ForgetUnused(auto& cache) {
   absl::erase_if(cache, [](const auto& entry) { return entry.second.expired(); });
+}
+
+// The tables that have an entry for nearly every service.
+void SwapFigures(pb::Map& a, pb::Map& b) {
+  a.mutable_requests_per_s()->swap(*b.mutable_requests_per_s());
+  a.mutable_request_ranges()->swap(*b.mutable_request_ranges());
+  a.mutable_serving()->swap(*b.mutable_serving());
 }
 
 void SilenceHosts(pb::Map& map) {
@@ -61,6 +70,7 @@ struct MapAssembler::Section {
     for (const pb::Unexplained& entry : rest->unexplained()) {
       if (IsStray(entry, *rest)) strays.push_back(&entry);
     }
+    SwapFigures(*rest, *figures);
     const google::protobuf::Reflection& reflection = *pb::Map::GetReflection();
     std::vector<const FieldDescriptor*> fields;
     reflection.ListFields(*rest, &fields);
@@ -81,6 +91,7 @@ struct MapAssembler::Section {
 
   Arena arena;
   pb::Map* rest = Arena::CreateMessage<pb::Map>(&arena);
+  pb::Map* figures = Arena::CreateMessage<pb::Map>(&arena);  // the tables by service, which LendTo leaves out
   std::vector<std::pair<const FieldDescriptor*, google::protobuf::Message*>> listed;
   std::vector<const pb::Unexplained*> strays;
 };
@@ -165,10 +176,27 @@ std::shared_ptr<const pb::Map> MapAssembler::Assemble(const pb::StoredMap& store
   }
   pb::Map* map = Arena::CreateMessage<pb::Map>(&version->arena);
   absl::flat_hash_set<const pb::Unexplained*> strays;
-  for (const auto& section : version->sections) {
-    section->LendTo(*map);
-    strays.insert(section->strays.begin(), section->strays.end());
-  }
+  const auto lend = [&] {
+    for (const auto& section : version->sections) {
+      section->LendTo(*map);
+      strays.insert(section->strays.begin(), section->strays.end());
+    }
+  };
+  // Filling these tables takes longer than all of the lists. They are filled apart, since a merge writes to
+  // every table.
+  pb::Map* figures = Arena::CreateMessage<pb::Map>(&version->arena);
+  const auto gather = [&](auto* table, auto of) {
+    return [table, of, &version] {
+      for (const auto& section : version->sections) {
+        for (const auto& [service, figure] : std::invoke(of, *section->figures)) (*table)[service] = figure;
+      }
+    };
+  };
+  SideBySide(version->sections.size() > kManySections,
+             {lend, gather(figures->mutable_requests_per_s(), &pb::Map::requests_per_s),
+              gather(figures->mutable_request_ranges(), &pb::Map::request_ranges),
+              gather(figures->mutable_serving(), &pb::Map::serving)});
+  SwapFigures(*figures, *map);
   if (!strays.empty()) {
     DropRepeatedStrays(strays, *map);
     TidyEntries(*map);

@@ -50,7 +50,7 @@ function pictureCard({ version, by, groupings, groups, links }: Overview): HTMLE
 
 async function groupView({ version, by, groups, unknowns: gaps }: Overview, { name, nodes, links }: NonNullable<Overview["opened"]>): Promise<View> {
   const group = groups.find((one) => one.name === name)!;
-  const ranking = await get("critical", { version, list: "services", by, group: name, limit: SERVICES_SHOWN });
+  const ranking = await get("critical", { list: "services", by, group: name, limit: SERVICES_SHOWN });
   const drawn = nodes.filter((node) => node.services.length > 0).length;
   const label = by.startsWith("label:") && name && `${by.replace("label:", "")}=${name}`;
   const tools = label && [<a href={link("blast-radius", { name: label })}>What if it fails?</a>, <a href={link("perimeter", { label })}>Perimeter</a>];

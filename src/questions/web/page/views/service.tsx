@@ -47,7 +47,7 @@ export const serviceView: Viewer = async (params) => {
   const callees = allCalls(answer.callees, answer.seen_callees, answer.dependencies);
   const [caller_count, callee_count] = [answer.caller_count + answer.seen_caller_count, answer.callee_count + answer.seen_callee_count];
   const [blast, dependencies, health] = await Promise.all([
-    get("blast-radius", { name, scope: "service", version, limit: MOST_ROWS }),
+    get("blast-radius", { name, scope: "service", limit: MOST_ROWS }),
     get("dependencies", { name, limit: MOST_ROWS }),
     healthCard(name),
   ]);
