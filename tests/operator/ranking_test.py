@@ -47,7 +47,9 @@ class PageCase(CommandCase):
 class RankingTest(PageCase):
     def setUp(self) -> None:
         super().setUp()
-        self.serve(make_versions(1, 300, 500)[1])
+        estate = make_versions(1, 300, 500)[1]
+        users = [{"client_address": "192.0.2.9", "to": f"service-{i}", "requests_per_s": 99 * i} for i in range(50, 58)]
+        self.serve({**estate, "unexplained": estate["unexplained"] + users})
 
     def test_the_first_view_is_the_command(self) -> None:
         printed = self.printed("--limit=10")

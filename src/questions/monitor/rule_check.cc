@@ -100,6 +100,7 @@ class Judge {
     for (const Channel* channel : graph_.MaybeInto(callees)) weigh(*channel, /*is_callee=*/false);
     for (const Channel* channel : doubts) AddSeen(*channel, /*doubt=*/true);
     for (const ServiceId id : callees) AddRelayed(id, earlier);
+    for (const ServiceId id : callees) AddDeclared(id, earlier);
     Conclude(from_);
   }
 
@@ -160,6 +161,16 @@ class Judge {
           !counted_.emplace(arc.other, to).second)
         continue;
       Add(/*doubt=*/true, [&] { return MakeBreach(graph_.name(arc.other), graph_.name(to), "drives"); });
+    }
+  }
+
+  // Only the catalog says that the call is made, so this is a doubt.
+  void AddDeclared(ServiceId to, const EarlierCalls* earlier) {
+    for (const query::Call& step : graph_.StepsInto(to)) {
+      if (step.declared == nullptr || !from_[step.other] || !counted_.emplace(step.other, to).second ||
+          (earlier != nullptr && earlier->Find(step.other, to) == Had::kYes))
+        continue;
+      Add(/*doubt=*/true, [&] { return MakeBreach(graph_.name(step.other), graph_.name(to), "declared"); });
     }
   }
 

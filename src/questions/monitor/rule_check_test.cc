@@ -59,6 +59,16 @@ TEST_F(Rules, AreInDoubtWhileAHostThatCouldBreakThemIsSilent) {
   EXPECT_EQ(Verdict("from: 'web' to: 'orders'"), kBroken);
 }
 
+TEST_F(Rules, AreInDoubtIfTheCatalogDeclaresWhatTheyForbid) {
+  pb::Catalog::DeclaredCall& call = *map_.mutable_catalog()->add_declared();
+  call.set_from("web");
+  call.set_to("ledger");
+  call.set_optional(true);
+  EXPECT_EQ(Verdict("from: 'web' to: 'ledger'"), kInDoubt);
+  EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
+  EXPECT_EQ(Verdict("from: 'auth' to: 'ledger'"), kKept);
+}
+
 TEST_F(Rules, AreNotKeptByACallThatPassesNoDelay) {
   AddEdge(map_, "web", "ledger");
   pb::Trace& trace = *map_.add_traces();

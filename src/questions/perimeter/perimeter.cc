@@ -161,6 +161,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
     }
   }
   for (const pb::Unresolved& ripple : graph.map().unresolved()) AddUnresolved(ripple);
+  AddDeclared();
   if (!request_.pods) AddUnlistedSockets();
   AddUnlistedSources();
   ApplyDenials();
@@ -174,8 +175,8 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   relevance.untested = query::Relevance().untested;
   *summary_.mutable_unknowns() = FindUnknowns(graph, relevance);
   query::Warn(
-      "A client that has not called for a day, such as a weekly job, is blocked unless the reviewed list has "
-      "it.",
+      "A client that has not called for a day, such as a weekly job, is blocked unless it is declared or "
+      "reviewed.",
       *summary_.mutable_unknowns());
   AddWarnings();
 }
@@ -406,6 +407,24 @@ void Perimeter::AddUnresolved(const pb::Unresolved& ripple) {
           .server = ripple.to(),
           .cause = "unresolved",
           .inward = inside_[passage.to]});
+}
+
+// A call that only the catalog tells of is treated as a seen one. It may be too rare for the records to have
+// it.
+void Perimeter::AddDeclared() {
+  for (const ServiceId to : graph_.services()) {
+    for (const Call& step : graph_.StepsInto(to).subspan(graph_.Callers(to).size())) {
+      const Passage passage = {.from = step.other, .to = to};
+      if (step.declared == nullptr || graph_.IsRetired(passage.from) || graph_.IsRetired(to)) continue;
+      if (inside_[passage.from] && inside_[to]) Open(passage);
+      if (inside_[passage.from] == inside_[to]) continue;
+      Settle({.passage = passage,
+              .client = graph_.name(passage.from),
+              .server = graph_.name(to),
+              .cause = "declared",
+              .inward = inside_[to]});
+    }
+  }
 }
 
 // The server takes such an address for an outsider's.

@@ -82,7 +82,7 @@ enum class Passing { kNone, kSome, kAll };
 using Leaks = std::function<Passing(const Unproven&)>;
 
 // Immutable. The graph must outlive it. It admits the clients that completed a call, and those that the
-// operator has allowed.
+// operator has declared or allowed.
 class Perimeter {
  public:
   // Throws UnknownName, or Error if the request names nothing or has a bad part.
@@ -157,6 +157,7 @@ class Perimeter {
   void AddReviewed(const Passage& passage);
   void AddChannel(const query::Channel& channel);
   void AddUnresolved(const pb::Unresolved& ripple);
+  void AddDeclared();
   void AddUnlistedSources();
   void ApplyDenials();
   // Returns whether the line has its whole effect.

@@ -36,6 +36,17 @@ TEST_F(PerimeterTest, ByDefaultCutsOnlyWhatWasNeverSeen) {
   EXPECT_FALSE(Blocks(request, "10.0.0.1", "10.0.1.1", 22));
 }
 
+TEST_F(PerimeterTest, ADeclaredCallIsAdmittedAndListedAsASeenOneIs) {
+  Merge(
+      "catalog { declared { from: 'web' to: 'ledger' } declared { from: 'orders' to: 'web' optional: true } "
+      "}");
+  EXPECT_FALSE(Blocks({.services = {"ledger"}}, "10.0.0.1", "10.0.1.1", 5432));
+  EXPECT_FALSE(Blocks({.services = {"orders"}, .egress = true}, "10.0.0.2", "10.0.0.1", 80));
+  const Perimeter strict(graph_, {.services = {"ledger"}, .strict = true});
+  EXPECT_THAT(RulesOf(strict), HasSubstr("# BLOCKED without proof (declared): web -> ledger"));
+  EXPECT_THAT(strict.ToReview(), HasSubstr("# declared: web\nservice web -> ledger\n"));
+}
+
 TEST_F(PerimeterTest, StrictNamesAllThatItCuts) {
   const Request request = {.services = {"ledger"}, .strict = true};
   for (const char* client : {"10.0.0.3", "192.0.2.9", "10.0.0.4"})

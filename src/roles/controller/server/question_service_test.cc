@@ -19,7 +19,7 @@ TEST_F(Controllers, AnswerOnlyQuestionsAndNeverFromAnOlderVersion) {
                                 {.highest_version_file = folder.path() / "highest"});
   };
   EXPECT_THAT(client(Role::kReader)->Ask("blast-radius", {{"name", "h0"}}),
-              testing::HasSubstr("If service s0 fails"));
+              testing::HasSubstr("Wholly down: s0."));
   EXPECT_GT(std::stoi(ReadFile(folder.path() / "highest")), 0);
   EXPECT_THROW(client(Role::kReader)->Ask("blast-radius", {{"name", "nobody"}}), NotFound);
   EXPECT_THAT([&] { client(Role::kReader)->Ask("pause", {}); }, FailsWith("no question"));
