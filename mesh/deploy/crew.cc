@@ -51,7 +51,6 @@ void Crew::StartSystem() {
   for (size_t i = 0; i < deployment_.mesh.hosts.size(); ++i) {
     if (!options_.is_here(deployment_.host_addresses[i])) continue;
     const Host& host = deployment_.mesh.hosts[i];
-    if (host.exported) StartExporter(i);
     if (!host.agent) continue;
     const fs::path folder = ripplemap::AgentConfigFile(options_.cluster, host.name).parent_path();
     const Command agent = Serve(deployment_, folder);
@@ -59,7 +58,8 @@ void Crew::StartSystem() {
   }
 }
 
-// Its stamps have steps of 1 ms.
+// Its stamps have steps of 1 ms. It reads packets only once 1,500 or so have gathered, so if it ran before the
+// traffic, its first records would be late, and the collector would wait that long for all later ones.
 void Crew::StartExporter(size_t host) {
   const Host& recorded = deployment_.mesh.hosts[host];
   const std::string name = "softflowd-" + recorded.name;
@@ -102,6 +102,10 @@ void Crew::StartTraffic(Micros start, const std::stop_token& stop) {
   SetStart(start);
   flock(start_lock_.get(), LOCK_UN);
   ripplemap::SleepFor(start - ripplemap::SystemClock().Now(), stop);
+  for (size_t i = 0; i < deployment_.mesh.hosts.size(); ++i) {
+    if (deployment_.mesh.hosts[i].exported && options_.is_here(deployment_.host_addresses[i]))
+      StartExporter(i);
+  }
   RequireNoCrash();
   for (Member& member : members_) member.program.RestartCpuCount();
 }

@@ -47,13 +47,13 @@ class Crew {
   Crew(const Deployment& deployment, Options options);
   ~Crew() { Stop(); }
 
-  // The cluster's nodes, the agents, and softflowd on each host that is `exported`. Whichever of those two
-  // records a host has the clock that the mesh gives it.
+  // The cluster's nodes, and the agents. Whatever records a host has the clock that the mesh gives it.
   void StartSystem();
   // The services, and clients that will run for `seconds`. Returns once all are ready, or if `give_up` says
   // so.
   void PrepareTraffic(double seconds, const std::function<bool()>& give_up);
-  // Lets them begin at the Unix time `start`, sleeps until then, and counts CPU time from then.
+  // Lets them begin at the Unix time `start`, sleeps until then, and counts CPU time from then. It starts
+  // softflowd on each host that is `exported`.
   void StartTraffic(ripplemap::Micros start, const std::stop_token& stop = {});
   void StopTraffic();
   void Stop();
