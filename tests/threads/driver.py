@@ -6,6 +6,7 @@ import random
 import socket
 import ssl
 import struct
+import time
 from dataclasses import dataclass, field
 
 from scenes import Cell
@@ -33,30 +34,47 @@ def next_name(writer: asyncio.StreamWriter, queue: int) -> int:
 
 
 class Driver:
-    def __init__(self, reached_by: str, cell: Cell) -> None:
+    def __init__(
+        self, reached_by: str, cell: Cell, host: str = HOST, port: int = SERVICE_PORT, b_port: int = 9001
+    ) -> None:
         self.reached_by, self.cell = reached_by, cell
+        self.host, self.port, self.b_port = host, port, b_port
+        self.jobs: dict[int, float] = {}  # when each request's job at C ends
         self.truth = Truth()
         self.count = 0
         self.idle: asyncio.LifoQueue[Connection] = asyncio.LifoQueue()
         self.trust = ssl.create_default_context(cafile=CERTIFICATE) if reached_by == "tls" else None
 
+    async def listen_plainly(self) -> None:
+        for index in range(4):
+            await asyncio.start_server(self.reply, self.host, self.b_port + index)
+
     async def listen(self) -> None:
+        await self.listen_plainly()
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         tls.load_cert_chain(CERTIFICATE)
         for index in range(4):
-            await asyncio.start_server(self.reply, HOST, 9001 + index)
             await asyncio.start_server(self.reply, HOST, 9011 + index, ssl=tls)
         await asyncio.start_server(lambda *ends: self.idle.put_nowait(ends), HOST, QUEUE_PORT)
+
+    def latency(self, callee: str, request: int) -> float:
+        """In the mode "job", a request's first call to C starts a job, and its second waits for that."""
+        latency = random.uniform(*(self.cell.c_ms if callee == "C" else self.cell.b_ms)) / 1000
+        if callee != "C" or self.cell.mode != "job":
+            return latency
+        if request in self.jobs:
+            return self.jobs.pop(request) - time.monotonic()
+        self.jobs[request] = time.monotonic() + latency
+        return 0.001
 
     async def reply(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         callee = "BCFG"[writer.get_extra_info("sockname")[1] % 10 - 1]
         with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
             while call := await reader.readuntil(b"\r\n\r\n"):
-                latencies = self.cell.c_ms if callee == "C" else self.cell.b_ms
-                await asyncio.sleep(random.uniform(*latencies) / 1000)
+                request = int(call.split()[1].rpartition(b"/")[2])
+                await asyncio.sleep(self.latency(callee, request))
                 if writer.is_closing():
                     return
-                request = int(call.split()[1].rpartition(b"/")[2])
                 self.truth.replies.append((next_name(writer, SEND_QUEUE), callee, request))
                 head = b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n"
                 head += b"Connection: close\r\n" if self.cell.closes else b""
@@ -68,7 +86,7 @@ class Driver:
         self.count += 1
         number, cell = self.count, self.cell
         if self.reached_by != "queue" and (self.idle.empty() or cell.closes):
-            reader, writer = await asyncio.open_connection(HOST, SERVICE_PORT, ssl=self.trust)
+            reader, writer = await asyncio.open_connection(self.host, self.port, ssl=self.trust)
         else:
             reader, writer = await self.idle.get()
         us = max(0, round(cell.work_ms * 1000 * random.gauss(1, 0.1)))
@@ -92,7 +110,7 @@ class Driver:
         asked = []
         for _ in range(requests):
             asked.append(asyncio.create_task(self.ask_patiently()))
-            if cell.mode == "single":
+            if cell.mode in ("single", "hidden"):
                 await asked[-1]
             await asyncio.sleep(random.expovariate(cell.rate))
         await asyncio.gather(*asked)

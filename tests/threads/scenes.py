@@ -16,6 +16,7 @@ class Cell:
     c_ms: tuple[float, float] = (2, 6)
     awaited: str = "BC"
     closes: bool = False  # each connection carries one request
+    absorbs: bool = False  # its handler does block on B, but a timeout would end that before the answer
 
 
 WAITS = [
@@ -31,8 +32,6 @@ WORK = [
     Cell("parallel-5", "parallel", 5, 25, (2, 12), (2, 12)),
 ]
 BESIDE = [Cell("beside-10", "beside", 10, 20)]
-# Replies of unequal length soon show that a nap passes delays on.
-UNEVEN_NAP = Cell("uneven-nap", "nap", 20, 25, (2, 30))
 TRUE = WAITS + WORK + BESIDE
 
 
@@ -50,8 +49,13 @@ SAME_TURN = [
 
 # The handler blocks on B with a timeout, and then sleeps until well after it.
 SLACK = [
-    Cell("false-optional", "optional", 0, 25, c_ms=(38, 42), awaited="C"),
-    Cell("false-padded", "padded", 0, 25, awaited=""),
+    Cell("false-optional", "optional", 0, 25, c_ms=(38, 42), awaited="C", absorbs=True),
+    Cell("false-padded", "padded", 0, 25, awaited="", absorbs=True),
+]
+# The same, where the timeout is a task that closes the socket. Its thread mostly sleeps for an earlier request's.
+WATCHDOG = [
+    Cell("false-job", "job", 0, 25, c_ms=(130, 170), awaited="C", absorbs=True),
+    Cell("false-padded", "padded", 0, 25, awaited="", absorbs=True),
 ]
 
 
@@ -63,8 +67,9 @@ class Runtime:
     reached_by: str = "http"  # or "tls", or "queue"
 
 
+LEAN_JVM = "-XX:+UseSerialGC -XX:-UsePerfData"
 JAVA = (
-    "java -Xmx256m -XX:+UseSerialGC -XX:-UsePerfData -XX:TieredStopAtLevel=1 -Dhttp.maxConnections=100"
+    f"java -Xmx256m {LEAN_JVM} -XX:TieredStopAtLevel=1 -Dhttp.maxConnections=100"
     " -Dsun.net.httpserver.nodelay=true -Djava.util.concurrent.ForkJoinPool.common.parallelism=4 Server"
 )
 JAVAC = "javac -J-XX:-UsePerfData -J-XX:TieredStopAtLevel=1 Server.java"
@@ -80,7 +85,9 @@ TO_PHP = (
 )
 VARNISH = "varnishd -F -j none -n /run/varnish -a 127.0.0.1:8000 -f /run/apps/varnish.vcl -s malloc,16m -t 0"
 RUNTIMES = {
-    "java-threads": Runtime([f"{JAVA} threads"], TRUE + no_wait("timer reuse combine single any"), JAVAC),
+    "java-threads": Runtime([f"{JAVA} threads"], TRUE + no_wait("timer reuse combine single hidden any") + WATCHDOG, JAVAC),
+    # With the collector and the statistics that a JVM has by default.
+    "java-default": Runtime([f"{JAVA} threads".replace(LEAN_JVM, "-XX:+UseG1GC -XX:+PerfDisableSharedMem")], TRUE, JAVAC),
     "java-sync": Runtime([f"{JAVA} sync"], TRUE + no_wait("forget timer reuse combine single any"), JAVAC),
     "java-async": Runtime([f"{JAVA} async"], TRUE + no_wait("forget timer compute"), JAVAC),
     "node": Runtime(["node server.js"], TRUE + no_wait("forget timer commit compute") + SAME_TURN),
@@ -88,7 +95,7 @@ RUNTIMES = {
     "go-http": Runtime(["./server http"], TRUE + no_wait("forget timer compute"), GO_BUILD),
     "go-direct": Runtime(["./server direct"], TRUE + no_wait("forget timer") + SLACK, GO_BUILD),
     "grpc": Runtime(["./server grpc-server", "./server grpc-client"], TRUE, GO_BUILD),
-    "gunicorn": Runtime([GUNICORN], [*TRUE, UNEVEN_NAP, *no_wait("forget timer")]),
+    "gunicorn": Runtime([GUNICORN], TRUE + no_wait("forget timer")),
     "gunicorn-tls": Runtime([f"env CALL_BY_TLS=1 {GUNICORN}"], WAITS),
     "gunicorn-grpc": Runtime(
         ["./server grpc-server", f"env CALL_BY_GRPC=1 {GUNICORN}"], WAITS + WORK, GO_BUILD

@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 import lab
-from lab import LINKED, RELEASED, Score
+from lab import LINKED, PATIENT, RELEASED, Score
 
 SECONDS = 3
 
@@ -30,7 +30,8 @@ class WitnessesTest(unittest.TestCase):
             for callee in callees.split():
                 self.assertGreaterEqual(scores[name].share(callee, RELEASED), share, (name, callee))
         for name in false_cells:
-            self.assertGreater(scores[name].share("B", LINKED), 0.1, f"{name} would fool no link")
+            linked = scores[name].share("B", LINKED) + scores[name].share("B", RELEASED)
+            self.assertGreater(linked, 0.1, f"{name} would fool no link")
         for name, score in scores.items():
             # A wrong witness may come by chance. A rule that is fooled gives dozens.
             self.assertLessEqual(score.false_releases(), 2, name)
@@ -39,7 +40,11 @@ class WitnessesTest(unittest.TestCase):
         return scores
 
     def test_python_threads(self) -> None:
-        self.check("gunicorn", {"busy-5": 0.6, "uneven-nap": 0.4, "parallel-5": 0.05}, "timer")
+        scores = self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.6, "parallel-5": 0.05}, "timer")
+        self.assertGreaterEqual(scores["nap-20"].share("C", PATIENT), 0.4)
+
+    def test_java_with_a_watchdog(self) -> None:
+        self.check("java-threads", {}, "job padded")
 
     def test_java_with_a_client_whose_own_threads_read(self) -> None:
         self.check("java-sync", {"light-20": 0.1}, "timer single any")

@@ -26,6 +26,8 @@ constexpr std::array<Rates, kRuntimeNames.size()> kRates = {
     {{0.99, 0.001, 0.97}, {0.99, 0.002, 0.98}, {0.85, 0.03, 0.75}, {0, 0, 0}}};
 // A guess: the share of misleading links whose witness is wrong as well.
 constexpr double kWrongWitness = 0.01;
+// A process has a timer with one of these periods, as the JVM, many Go programs and most others do.
+constexpr std::array<Offset, 4> kTimerPeriods = {50'000, 100'000, 1'000'000, 1'000'000};
 // An event loop is alone only if it has been so for as long as any hold.
 constexpr Offset kQuietBefore = 3000;
 
@@ -137,7 +139,8 @@ class Linker {
                                                         .answer = call.answer,
                                                         .called = call.at,
                                                         .replied = call.replied,
-                                                        .answered = answered});
+                                                        .answered = answered,
+                                                        .patience = PatienceOf(steps, call)});
       const auto [last_send, next_send] = TimeWork(steps, call, trace);
       const bool misleads = closes && call.end <= answered && !call.on_path &&
                             (call.strayed || (!blocks_ && IsLastRead(call.end, answered)));
@@ -152,6 +155,17 @@ class Linker {
         trace.witness = Happens(kWrongWitness, call.reply, 4) ? Witness::kReleased : Witness::kLinked;
       }
     }
+  }
+
+  static Offset PatienceOf(std::span<const Step> steps, const Step& call) {
+    const uint64_t bits = ripplemap::Scatter(call.process);
+    const Offset period = kTimerPeriods[bits % kTimerPeriods.size()];
+    Offset patience = period - static_cast<Offset>(((bits >> 32) + call.replied) % period);
+    for (const Step& step : steps) {
+      if (step.kind == Kind::kTick && step.end > call.replied)
+        patience = std::min(patience, step.end - call.replied);
+    }
+    return patience;
   }
 
   // Sets `resumed`, and returns the request's sends before and after the reply. A blocked thread takes

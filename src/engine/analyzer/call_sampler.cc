@@ -10,6 +10,7 @@
 #include <tuple>
 #include <vector>
 
+#include "engine/analyzer/traffic_summary.h"
 #include "engine/depends/exchanges.h"
 #include "engine/span/sampling_period.h"
 
@@ -40,6 +41,7 @@ struct Call {
   Offset start = 0;
   Offset end = 0;
   Witness witness = Witness::kUnknown;
+  Passing passing = Passing::kUnknown;
   float passed = 0;  // the share of a short delay
   bool critical = false;
 };
@@ -48,14 +50,18 @@ bool IsRequest(const Message& message) {
   return message.turn == TurnKind::kRequest || message.turn == TurnKind::kOpening;
 }
 
-// By peer. The whole span's counts say what share of the messages only go on with a request.
-std::vector<float> RequestsBefore(Offset end, const Channel& channel) {
+// By peer. The whole span's counts say what share of the messages only go on with a request, or go to a
+// sidecar.
+std::vector<float> RequestsBefore(Offset end, const Channel& channel, const HostSpan& span) {
   std::vector<float> requests(channel.peers.size());
   for (const Message& request : channel.requests) {
     if (request.at >= end) break;
-    const Channel::Peer& peer = channel.peers[request.peer];
-    requests[request.peer] +=
-        1 - static_cast<float>(peer.extra_turns) / static_cast<float>(std::max(peer.requests, 1U));
+    ++requests[request.peer];
+  }
+  for (size_t i = 0; i < requests.size(); ++i) {
+    const Channel::Peer& peer = channel.peers[i];
+    const uint32_t others = peer.extra_turns + (channel.inbound ? TakenBySidecar(span, channel, peer) : 0);
+    requests[i] *= 1 - static_cast<float>(others) / static_cast<float>(std::max(peer.requests, 1U));
   }
   return requests;
 }
@@ -80,7 +86,7 @@ void ListReplies(const Channel& channel, Offset until, Replies& replies) {
 
 // The pieces of a reply are one call, and so are a handshake and its request. `rows` are one request's.
 std::vector<Call> CallsOf(std::span<const CallTrace* const> rows, const Replies& replies,
-                          const HostSpan& span) {
+                          const HostSpan& span, std::span<const Passing> all_passing) {
   std::vector<Call> calls;
   for (const CallTrace* row : rows) {
     Reply reply{.service = SoleServiceOf(row->unix_server, span)};
@@ -94,11 +100,17 @@ std::vector<Call> CallsOf(std::span<const CallTrace* const> rows, const Replies&
                  std::tie(reply.service, reply.peer, reply.connection) &&
              (reply.continues || call.start == row->called);
     });
+    const Passing passing = all_passing.empty() ? Passing::kUnknown : all_passing[row - span.traces.data()];
     if (same == calls.rend()) {
-      calls.push_back({.reply = reply, .start = row->called, .end = row->replied, .witness = row->witness});
+      calls.push_back({.reply = reply,
+                       .start = row->called,
+                       .end = row->replied,
+                       .witness = row->witness,
+                       .passing = passing});
     } else if (row->witness != Witness::kIgnored) {
       same->end = std::max(same->end, row->replied);
       same->witness = row->witness;
+      same->passing = passing;
     }
   }
   return calls;
@@ -115,28 +127,15 @@ void FindCriticalPath(std::vector<Call>& calls) {
       if (call.reply.service != last->reply.service)
         call.passed = std::max(1 - static_cast<float>(last->end - call.end) / kShortDelayUs, 0.F);
     } else if (call.witness >= Witness::kLinked) {
-      call.passed = 1;
+      call.passed = call.passing == Passing::kNone ? 0 : 1;
       call.critical = true;
       last = &call;
     }
   }
 }
 
-// Between two calls to one callee, a request may keep step with that one's commits, which swallow a short
-// delay.
-bool MayBeSwallowed(const Call& call, std::span<const Call> calls) {
-  absl::flat_hash_set<ServiceId> earlier;
-  for (const Call& other : calls) {
-    if (other.end <= call.start) earlier.insert(other.reply.service);
-  }
-  return std::ranges::any_of(calls, [&](const Call& other) {
-    return other.start >= call.start && earlier.contains(other.reply.service);
-  });
-}
-
 void Count(std::span<const Call> calls, bool may_be_sure,
            std::map<ServiceId, pb::HostCalls::Sample::Calls>& sums) {
-  constexpr size_t kMostJudged = 32;
   absl::flat_hash_map<ServiceId, float> possible;
   for (const Call& call : calls) {
     pb::HostCalls::Sample::Calls& sum = sums[call.reply.service];
@@ -145,8 +144,7 @@ void Count(std::span<const Call> calls, bool may_be_sure,
     sum.set_possible(sum.possible() + 1);
     sum.set_likely(sum.likely() + call.passed);
     sum.set_most(std::max(sum.most(), ++possible[call.reply.service]));
-    if (may_be_sure && call.critical && call.witness == Witness::kReleased && calls.size() <= kMostJudged &&
-        !MayBeSwallowed(call, calls))
+    if (may_be_sure && call.critical && call.witness == Witness::kReleased && call.passing == Passing::kAll)
       sum.set_sure(sum.sure() + 1);
   }
 }
@@ -201,7 +199,7 @@ class CallSampler::Window {
   absl::flat_hash_map<ServiceId, float> traced;  // calls, by callee
 };
 
-void CallSampler::Add(const HostSpan& span) {
+void CallSampler::Add(const HostSpan& span, std::span<const Passing> passing) {
   std::erase_if(slow_, [&](const auto& entry) { return std::abs(span.span - entry.second) > kLifeOfSlow; });
   std::erase_if(servers_, [&](const auto& entry) { return span.span - entry.second > kLifeOfServer; });
   for (const Channel& channel : span.channels) {
@@ -213,15 +211,15 @@ void CallSampler::Add(const HostSpan& span) {
     if (span.span < due) continue;
     Window window(span, owner);
     due = span.span + SamplingPeriod(window.answers.size() + window.replies.size() + window.rows.size());
-    AddTraced(window);
+    AddTraced(window, passing);
     AddUntraced(window);
   }
 }
 
-void CallSampler::AddTraced(Window& window) {
+void CallSampler::AddTraced(Window& window, std::span<const Passing> passing) {
   const HostSpan& span = window.span;
   for (const Channel* channel : window.served) {
-    const std::vector<float> requests = RequestsBefore(window.last_start, *channel);
+    const std::vector<float> requests = RequestsBefore(window.last_start, *channel, window.span);
     for (size_t peer = 0; peer < requests.size(); ++peer)
       samples_[channel->service][channel->peers[peer].host].requests += requests[peer];
   }
@@ -238,7 +236,7 @@ void CallSampler::AddTraced(Window& window) {
     const auto found = window.answers.find(first.answer);
     if (listed ? found == window.answers.end() : unlisted.service == kNoService) continue;
     for (const CallTrace* row : rows) window.placed.insert(row->reply);
-    std::vector<Call> calls = CallsOf(rows, window.replies, span);
+    std::vector<Call> calls = CallsOf(rows, window.replies, span, passing);
     if (first.closed) FindCriticalPath(calls);
     for (Call& call : calls) {
       Habit& habit = habits_[{window.first_service, call.reply.service}];
@@ -303,7 +301,7 @@ void CallSampler::AddUntraced(const Window& window) {
     const auto found = window.traced.find(channel->service);
     const float traced = found == window.traced.end() ? 0 : found->second;
     const float usual_share = habits_[{window.first_service, channel->service}].share();
-    const std::vector<float> by_peer = RequestsBefore(window.last_start, *channel);
+    const std::vector<float> by_peer = RequestsBefore(window.last_start, *channel, window.span);
     const float all = std::reduce(by_peer.begin(), by_peer.end());
     if (all - traced <= kFewUntraced * all) continue;
     std::vector<Exchange> calls = ExchangesOf(*channel, 1);

@@ -5,7 +5,9 @@
 #pragma once
 
 #include <map>
+#include <span>
 
+#include "engine/depends/sequels.h"
 #include "engine/span/host_span.h"
 #include "proto/analysis.pb.h"
 
@@ -13,7 +15,8 @@ namespace ripplemap {
 
 class CallSampler {
  public:
-  void Add(const HostSpan& span);
+  // `passing` has what holds have shown for each of the span's traces, or is empty.
+  void Add(const HostSpan& span, std::span<const Passing> passing);
   // Gives the instance what has been sampled of its service since the last time.
   void Take(pb::HostCalls::Instance& instance);
 
@@ -33,7 +36,7 @@ class CallSampler {
   };
   class Window;
 
-  void AddTraced(Window& window);
+  void AddTraced(Window& window, std::span<const Passing> passing);
   void AddUntraced(const Window& window);
 
   std::map<ServiceId, std::map<HostId, Sample>> samples_;

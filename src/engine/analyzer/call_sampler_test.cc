@@ -29,7 +29,7 @@ class Sampling : public testing::Test {
   }
   std::vector<pb::HostCalls::Sample> Samples() const {
     CallSampler sampler;
-    sampler.Add(span_);
+    sampler.Add(span_, std::vector(span_.traces.size(), passing_));
     pb::HostCalls::Instance instance;
     instance.set_service(kFront);
     sampler.Take(instance);
@@ -38,6 +38,7 @@ class Sampling : public testing::Test {
   pb::HostCalls::Sample Sample() const { return Samples().empty() ? pb::HostCalls::Sample() : Samples()[0]; }
 
   uint32_t name_ = kAnswer;
+  Passing passing_ = Passing::kAll;
   HostSpan span_{.host = kApp,
                  .owners = {{}, {.services = {kFront}, .followed_until = kSecond}},
                  .channels = {{.inbound = true,
@@ -56,6 +57,27 @@ TEST_F(Sampling, CallsInARowAllCount) {
   Call(kStore, 4100, 30'000, Witness::kIgnored);
   EXPECT_EQ(Sample().ShortDebugString(),
             "client: 2 requests: 1 calls { callee: 2 made: 3 possible: 2 likely: 2 sure: 1 most: 2 }");
+}
+
+TEST_F(Sampling, OnlyHoldsShowWhetherAReleasedCallPassesADelayOn) {
+  Call(kStore, 100, 2000, Witness::kReleased);
+  passing_ = Passing::kUnknown;
+  EXPECT_EQ(Sample().calls(0).ShortDebugString(), "callee: 2 made: 1 possible: 1 likely: 1 most: 1");
+  passing_ = Passing::kNone;
+  EXPECT_EQ(Sample().calls(0).ShortDebugString(), "callee: 2 made: 1 possible: 1 most: 1");
+}
+
+TEST_F(Sampling, ARequestThatASidecarPassesOnCountsOnce) {
+  Call(kStore, 100, 2000, Witness::kReleased);
+  Channel& served = span_.channels[0];
+  served.peers = {{.host = kEdge, .requests = 1}, {.host = kApp, .requests = 1}};
+  served.uses = {{.peer = kEdge, .requests = 1, .redirected = true}};
+  served.requests.push_back({.at = 50, .peer = 1});
+  served.replies[0].peer = 1;
+  const auto requests = [&] { return Samples().at(0).requests() + Samples().at(1).requests(); };
+  EXPECT_EQ(requests(), 2) << "a redirect alone is no sidecar";
+  span_.channels.push_back({.service = kFront, .peers = {{.host = kApp, .requests = 1}}});
+  EXPECT_EQ(requests(), 1);
 }
 
 TEST_F(Sampling, TheQuickerOfTwoCallsPassesOnOnlyWhatOutlastsTheOther) {

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "engine/analyzer/shared_calls.h"
+#include "engine/analyzer/traffic_summary.h"
 #include "engine/span/sampling_period.h"
 
 namespace ripplemap {
@@ -22,7 +23,8 @@ const std::vector<ServiceId>& CallersOf(const auto& call, const HostSpan& span,
 
 }  // namespace
 
-std::optional<pb::HostCalls> CallTeller::Add(const Catalog& catalog, const HostSpan& span) {
+std::optional<pb::HostCalls> CallTeller::Add(const Catalog& catalog, const HostSpan& span,
+                                             std::span<const Passing> passing) {
   const std::vector<ServiceId> here(catalog.ServicesOn(span.host).begin(),
                                     catalog.ServicesOn(span.host).end());
   std::erase_if(instances_, [&](const auto& entry) { return std::ranges::count(here, entry.first) == 0; });
@@ -38,7 +40,7 @@ std::optional<pb::HostCalls> CallTeller::Add(const Catalog& catalog, const HostS
       if (other.kind != OtherTraffic::Kind::kUnix || server == instances_.end()) continue;
       server->second.untold.set_requests(server->second.untold.requests() + static_cast<float>(other.count));
     }
-    sampler_.Add(span);
+    sampler_.Add(span, passing);
   }
   if (!std::exchange(has_new_call_, false) && std::abs(span.span - told_) < kSpansBetweenCalls)
     return std::nullopt;
@@ -91,11 +93,11 @@ void CallTeller::AddRequests(const HostSpan& span, const Channel& served,
   pb::HostCalls::Instance& untold = instance.untold;
   float count = 0;
   for (const Channel::Peer& peer : served.peers) {
-    const uint32_t requests = peer.requests - peer.extra_turns;
+    const uint32_t requests = peer.requests - peer.extra_turns - TakenBySidecar(span, served, peer);
     count += static_cast<float>(requests);
     untold.set_sure_requests(untold.sure_requests() +
                              static_cast<float>(requests - std::min(peer.doubtful, requests)));
-    if (requests > 0) instance.clients.insert(peer.host);
+    if (peer.requests > peer.extra_turns) instance.clients.insert(peer.host);
   }
   untold.set_requests(untold.requests() + count);
 

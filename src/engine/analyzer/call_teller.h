@@ -16,7 +16,9 @@ namespace ripplemap {
 class CallTeller {
  public:
   // Returns something when a call is new, and now and then. `span` must be complete, and later than the last.
-  std::optional<pb::HostCalls> Add(const Catalog& catalog, const HostSpan& span);
+  // `passing` is as in CallSampler.
+  std::optional<pb::HostCalls> Add(const Catalog& catalog, const HostSpan& span,
+                                   std::span<const Passing> passing = {});
 
  private:
   struct Link {

@@ -85,7 +85,9 @@ class ChainTests::Climb {
     for (const ServiceId service : way.chain) hash = Scatter(hash + service + 1);
     const uint64_t bit = way.stops == 0 ? uint64_t{1} << Scatter(hash + step.reply.second) % 64 : 0;
     const bool is_first = (bit & ~std::exchange(kept.chains[place], kept.chains[place] | bit)) != 0;
-    way.Add(step.callee, is_first ? step.bet : StepBet(), step.passes);
+    way.Add(step.callee, is_first ? step.bets.For(way.reach) : StepBet(), step.passes);
+    way.reach = step.bets.ReachAfter(way.reach);
+    way.absorbed |= step.passing == Passing::kNone;
     way.linked &= step.traced;
     way.answer = step.answer.second;
     if (step.answers && step.caller != step.callee && step.caller != way.chain.front()) Count(way, step);
@@ -163,7 +165,10 @@ class ChainTests::Climb {
       const int level = bet.marked && !last.shown ? std::min<int>(bet.level, 0) : bet.level;
       if (way.Tests(i)) bets.steps[i].Add({.odds = bet.odds, .marked = bet.marked}, level);
     }
-    bets.links.set_linked(bets.links.linked() + (way.linked && last.shown ? 1 : 0));
+    if (way.linked && last.shown) {
+      way.absorbed ? bets.links.set_refuted(bets.links.refuted() + 1)
+                   : bets.links.set_linked(bets.links.linked() + 1);
+    }
     bets.links.set_prompt(bets.links.prompt() + (way.stops == 0 ? 1 : 0));
   }
 

@@ -19,6 +19,8 @@ class ChainTests {
   // Give it the spans in order, after ShownAnswers has marked them. `sparing` is as in OwnCalls.
   void Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
                pb::HostReport& report, const std::set<ServiceId>& sparing = {});
+  // As in LinkedCalls.
+  const std::vector<Passing>& passing() const { return calls_.passing(); }
   // Asks for marks on the steps that the briefing has as open.
   void AddWishes(const Catalog& catalog, const pb::Briefing& briefing, const HostCallRates& host,
                  pb::Wishes& wishes) const;

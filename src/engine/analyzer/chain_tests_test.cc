@@ -31,6 +31,7 @@ class Chains : public testing::Test {
     uint32_t reply = 0;  // if it is a scripted answer
     Carrier carrier = Carrier::kNetwork;
     bool listed = true;
+    Offset patience = kSecond;
   };
   struct Request {
     ServiceId service = kFront;
@@ -40,12 +41,16 @@ class Chains : public testing::Test {
     Carrier carrier = Carrier::kNetwork;
     bool closed = true;
     bool continued = false;  // by a second message
+    Offset came = 0;
+    uint16_t connection = 0;
+    TurnKind turn = TurnKind::kRequest;
   };
 
   static HostId HostOf(ServiceId service) { return service <= kSide ? kApp : kData; }
   static uint32_t OwnerOf(ServiceId service) { return service % 2 + 1; }
 
   bool Happens(double chance) { return std::bernoulli_distribution(chance)(random_); }
+  Offset Between(Offset low, Offset high) { return std::uniform_int_distribution(low, high)(random_); }
   Coin Flip() {
     const bool marked = Happens(1.0 / 64);
     marks_ += marked ? 1 : 0;
@@ -67,11 +72,16 @@ class Chains : public testing::Test {
       Channel& served = ChannelOf(span, true, request.service, owner);
       const Message message{.at = now_ + request.answered,
                             .name = answer,
+                            .connection = request.connection,
                             .peer = static_cast<uint16_t>(request.client),
                             .unshown = true};
-      served.requests.push_back({.at = now_, .peer = message.peer});
+      served.requests.push_back({.at = now_ + request.came,
+                                 .connection = request.connection,
+                                 .peer = message.peer,
+                                 .turn = request.turn});
       served.replies.push_back(message);
       if (request.continued) served.replies.emplace_back(message).name = ++last_name_;
+      std::ranges::stable_sort(served.replies, {}, &Message::at);
     }
     for (const Call& call : request.calls) {
       const uint32_t reply = call.reply != 0 ? call.reply : ++last_name_;
@@ -93,6 +103,7 @@ class Chains : public testing::Test {
                              .replied = now_ + call.replied,
                              .resumed = now_ + call.replied + 20,
                              .answered = now_ + request.answered,
+                             .patience = call.patience,
                              .call = call.carrier,
                              .request = request.carrier,
                              .witness = request.answered < call.replied ? kIgnored : call.witness,
@@ -153,6 +164,28 @@ class Chains : public testing::Test {
     return pairs;
   }
 
+  // A released call, where a timer is due that long after the reply.
+  Call DueBefore(Offset timer, ServiceId callee = kStore) {
+    Call call = Due(1000, kReleased, callee);
+    call.patience = timer;
+    return call;
+  }
+
+  // store asks names with that timeout, and front answers this long after the call to store, or at once.
+  void AskThroughStore(Offset timeout, Offset rest, bool absorbs) {
+    const Call lookup = DueBefore(timeout, kNames);
+    const Offset answered = lookup.replied + 200;
+    Call call = Due(answered + 100, kReleased);
+    call.reply = Serve({.service = kStore, .answered = answered, .calls = {lookup}, .client = kApp});
+    Serve({.answered = (absorbs ? 0 : call.replied) + rest, .calls = {call}});
+  }
+
+  // front answers, and then makes a call. Another request comes meanwhile.
+  void ServeAndForget(Offset next_answered, uint16_t next_connection, TurnKind turn = TurnKind::kRequest) {
+    Serve({.answered = 300, .calls = {{.called = 400, .replied = 8000}}, .turn = turn});
+    Serve({.answered = next_answered, .came = 1000, .connection = next_connection, .turn = turn});
+  }
+
   // side serves front within the host, and works long after its call to store.
   Call AskSide(Call call, Carrier carrier = Carrier::kUnix) {
     const Offset answered = call.replied + 10'000;
@@ -208,11 +241,64 @@ TEST_F(Chains, ALinkAloneProvesAWaitIfTheAnswerFollowsAtOnce) {
   EXPECT_TRUE(Depends(kFront, kStore));
 }
 
-TEST_F(Chains, ALinkBeforeLongWorkIsOnlyTracedAndGetsNoMarks) {
+TEST_F(Chains, ALinkBeforeLongWorkIsOnlyTracedAndSoonNeedsNoMoreMarks) {
   Run([&] { ServeAfter(5000, kLinked); });
   EXPECT_FALSE(Depends(kFront, kStore));
   EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore}));
   EXPECT_THAT(Wished(kApp, kFront), IsEmpty());
+}
+
+TEST_F(Chains, HoldsRefuteATraceWhoseAnswersComeNoLater) {
+  const auto script = [&] {
+    Serve({.answered = 40'000 + Between(0, 500), .calls = {Due(Between(1000, 20'000), kLinked)}});
+  };
+  Run(script, 2);
+  EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore}));
+  EXPECT_THAT(Wished(kApp, kFront), ElementsAre(LinkedCalls::Pair(kFront, kStore)));
+  Run(script, 12);
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, ACallThatAnswersOftenOvertakeIsNotTraced) {
+  Run([&] { ServeAfter(Happens(0.25) ? -800 : 5000, kLinked); });
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+// The job's length hides any hold, so only the timer tells the two apart.
+TEST_F(Chains, ALongCallAfterAWaitThatATimerMayEndProvesNothing) {
+  const auto script = [&](Offset timer) {
+    const Call first = DueBefore(timer);
+    const Call job = Due(Between(130'000, 170'000), kReleased, kNames, first.replied + 200);
+    Serve({.answered = job.replied + 200, .calls = {first, job}});
+  };
+  Run([&] { script(Between(0, 100'000)); }, 200);
+  EXPECT_FALSE(Depends(kFront, kStore));
+  Run([&] { script(kSecond); });
+  EXPECT_TRUE(Depends(kFront, kStore));
+}
+
+TEST_F(Chains, WhereTimersAreNearTheAnswerMustComeLater) {
+  Run([&] { Serve({.answered = 20'000 + Between(0, 1000), .calls = {DueBefore(5000)}}); }, 200);
+  EXPECT_FALSE(Depends(kFront, kStore));
+  Run([&] {
+    const Call call = DueBefore(5000, kNames);
+    Serve({.answered = call.replied + 20'000 + Between(0, 1000), .calls = {call}});
+  });
+  EXPECT_TRUE(Depends(kFront, kNames));
+}
+
+TEST_F(Chains, APaddedClientHidesAShorterTimeoutBelowIt) {
+  Run([&] { AskThroughStore(20'000, 40'000, true); }, 200);
+  EXPECT_TRUE(Depends(kStore, kNames));
+  EXPECT_TRUE(Depends(kFront, kStore));
+  EXPECT_FALSE(Depends(kFront, kNames));
+  Run([&] { AskThroughStore(60'000, 40'000, true); });
+  EXPECT_TRUE(Depends(kFront, kNames));
+}
+
+TEST_F(Chains, AClientThatWorksForAsLongDoesNot) {
+  Run([&] { AskThroughStore(20'000, 40'000, false); });
+  EXPECT_TRUE(Depends(kFront, kNames));
 }
 
 TEST_F(Chains, AReplyThatIsLinkedOnlyNowAndThenIsNotTraced) {
@@ -401,24 +487,46 @@ TEST_F(Chains, AWitnessOfABlockingCallBesideASlowerOneProvesNothing) {
   EXPECT_FALSE(Depends(kFront, kStore));
 }
 
+TEST_F(Chains, ACallIsIgnoredOnceLaterRequestsHaveGoneOnWithoutIt) {
+  Run([&] { Serve({.answered = 300, .calls = {{.called = 400, .replied = 8000}}}); });
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+  Run([&] { ServeAndForget(1300, 0); }, 1);
+  EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore, .ignored = true}));
+}
+
+TEST_F(Chains, NotIfTheNextRequestOnItsConnectionWaits) {
+  Run([&] { Happens(0.02) ? ServeAndForget(8300, 0) : ServeAndForget(1300, 1); });
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, AnyNextRequestCountsWhereEachHasAConnectionOfItsOwn) {
+  Run([&] { ServeAndForget(8300, 1, TurnKind::kOpening); }, 3);
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+  Run([&] { ServeAndForget(1300, 1, TurnKind::kOpening); }, 3);
+  EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore, .ignored = true}));
+}
+
 TEST_F(Chains, ACalleeIsNotIgnoredWhileOneOfItsRepliesComesInTime) {
   Run([&] {
-    std::vector<Call> calls(9, {.called = 1100, .replied = 2000});
+    std::vector<Call> calls(9, {.called = 1100, .replied = 8000});
     calls.insert(calls.begin(), {.witness = kUnknown});
     Serve({.answered = 1500, .calls = calls});
+    Serve({.answered = 2300, .came = 2000});
   });
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
 }
 
 TEST_F(Chains, NorIsItWhileARareRequestWaitsForIt) {
-  Run([&] { ServeAfter(Happens(0.005) ? 200 : -800, kReleased); });
+  Run([&] { Happens(0.005) ? ServeAfter(200, kReleased) : ServeAndForget(1300, 0); });
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
 }
 
 TEST_F(Chains, ACallIsIgnoredOnlyIfAllOfTheAnswerLeavesFirst) {
   Run([&] {
-    for (const ServiceId service : {kFront, kSide})
+    for (const ServiceId service : {kFront, kSide}) {
       Serve({.service = service, .answered = 300, .calls = {Call()}, .continued = service == kSide});
+      Serve({.service = service, .answered = 700, .came = 500});
+    }
   });
   EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore, .ignored = true}));
   EXPECT_THAT(steps_[kSide].Traces(), IsEmpty());

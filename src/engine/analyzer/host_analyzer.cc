@@ -67,6 +67,8 @@ struct HostAnalyzer::State {
   uint32_t spans = 0;
   std::string sent_wishes;
 
+  bool TimesHolds() const { return tick.us() <= kHoldError; }
+
   static bool IsVouchedFor(const Catalog& catalog, const Channel& channel) {
     const auto is_unheard = [&](const Channel::Peer& peer) {
       return catalog.IsUnheardOn(channel.service, peer.host);
@@ -81,8 +83,7 @@ struct HostAnalyzer::State {
     std::erase_if(services,
                   [&](const auto& entry) { return std::ranges::find(here, entry.first) == here.end(); });
     answers.Mark(span);
-    if (tick.us() <= kHoldError)
-      chains.Analyze(catalog, briefing, span, report, own_calls.SparingNeighbours(span.host));
+    if (TimesHolds()) chains.Analyze(catalog, briefing, span, report, own_calls.SparingNeighbours(span.host));
     if (HasTurn(span, kNoService, share)) drives.Analyze(catalog, briefing, span, tick.us(), report);
     const StreamMaker maker(span, tick.us());
     for (const ServiceId service : here) services.try_emplace(service, service);
@@ -177,8 +178,9 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   state.follows.Add(span);
   ShortenFollowing(share, span);
   state.call_rates.Add(span);
-  if (auto calls = state.calls.Add(catalog, span)) *report.mutable_calls() = *std::move(calls);
   state.TestServices(catalog, briefing, span, share, report);
+  const auto passing = state.TimesHolds() ? std::span(state.chains.passing()) : std::span<const Passing>();
+  if (auto calls = state.calls.Add(catalog, span, passing)) *report.mutable_calls() = *std::move(calls);
   state.AddWishes(catalog, briefing, calls_itself, report);
   return report;
 }

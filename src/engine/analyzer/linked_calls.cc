@@ -8,6 +8,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "engine/analyzer/later_requests.h"
 #include "engine/core/insert_once.h"
 #include "engine/depends/way.h"
 #include "engine/span/sort_by_key.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr SpanId kLifeOfLink = kDay / kSpanLength;
 constexpr SpanId kSpansToFadeMarks = 6 * kHour / kSpanLength;
 constexpr float kWeightOfSpan = 0.1;
+constexpr float kMemoryOfUntold = 0.999;  // for each span, as the mapper's counts fade
 constexpr size_t kMostCallsOfRequest = 256;
 // A loop in the background of a server looks like a consumer's, but that server's answers don't wait for it.
 // So a consumer must have taken no request for a day, or in all of the minutes that it has been watched.
@@ -79,6 +81,7 @@ class LinkedCalls::Join {
     for (auto first = rows.begin(), end = first; first != rows.end(); first = end) {
       while (end != rows.end() && request_of(*end) == request_of(*first)) ++end;
       by_answer_[{(*first)->request, (*first)->answer}] = requests.size();
+      if ((*first)->request == Carrier::kNetwork) first_calls_[(*first)->answer] = (*first)->called;
       requests.emplace_back(first, end);
     }
     for (size_t i = 0; i < requests.size(); ++i) AddAfterServers(requests, i, Way::kMostSteps);
@@ -87,6 +90,8 @@ class LinkedCalls::Join {
       Link& link = host_.links_.at(pair);
       link.habit.Add(counts);
       link.calls = static_cast<uint32_t>(counts.calls);
+      if (link.habit.IsIgnored())
+        link.ignored = static_cast<uint32_t>(std::lround(std::exchange(link.untold_ignored, 0)));
       link.lately = (link.lately + counts.calls) * (1 - kWeightOfSpan);
       link.untried *= 1 - kWeightOfSpan;
     }
@@ -146,6 +151,7 @@ class LinkedCalls::Join {
     };
     // A reply can come in pieces, and a request too.
     const float count = std::min(followed_of(channel.requests), followed_of(channel.replies));
+    if (channel.inbound && KeepsConnections(channel)) keeping_.insert(&channel);
     if (channel.inbound) return FindContinued(channel);
     Link& link = host_.LinkOf({process, channel.service}, span_.span);
     counts_[{process, channel.service}].calls += count;
@@ -238,6 +244,14 @@ class LinkedCalls::Join {
     counts.overtaken += call.row.witness == Witness::kIgnored && call.row.called < call.row.answered ? 1 : 0;
   }
 
+  void CountIgnored(const CallTrace& row, Link& link, LinkCounts& counts) const {
+    ++link.untold_ignored;
+    const Place answer = Lookup(answers_, row.answer);
+    if (answer.channel == nullptr) return;
+    link.keeps_connections |= keeping_.contains(answer.channel);
+    CountLaterRequest(*answer.channel, *answer.message, row, link.keeps_connections, first_calls_, counts);
+  }
+
   void AddRequest(Rows rows) {
     const CallTrace& any = *rows.front();
     const ServiceId process = ProcessOf(any.owner);
@@ -249,20 +263,22 @@ class LinkedCalls::Join {
       if (call.callee != kNoService) {
         Link& link = host_.LinkOf({process, call.callee}, span_.span);
         link.handed |= call.handed;
-        if (row->witness == Witness::kIgnored && row->request == Carrier::kNetwork && link.habit.IsIgnored())
-          ++link.ignored;
+        if (row->witness == Witness::kIgnored && row->request == Carrier::kNetwork)
+          CountIgnored(call.row, link, counts_[{process, call.callee}]);
         call.habit = &link.habit;
         Count(process, call);
       }
       judged_.push_back(call);
     }
-    const std::optional<Step> end = EndOf(any);
+    std::optional<Step> end = EndOf(any);
     if (!end || rows.size() > kMostCallsOfRequest) return judged_.resize(first);
     const std::span<LinkedCall> calls = std::span(judged_).subspan(first);
     JudgeRequest(calls);
     if (end->client == span_.host) handed_[end->answer] = CoinOfAnswer(calls);
-    for (const LinkedCall& call : calls) {
-      if (call.callee != kNoService) AddStep(*end, call);
+    for (size_t i = 0; i < calls.size(); ++i) {
+      if (calls[i].callee == kNoService) continue;
+      host_.passing_[rows[i] - span_.traces.data()] = end->passing = PassingOf(calls[i]);
+      AddStep(*end, calls[i]);
     }
   }
 
@@ -272,7 +288,7 @@ class LinkedCalls::Join {
     link.untried += call.wants_marks ? 1 : 0;
     step.reply = {call.row.call, call.row.reply};
     step.callee = call.callee;
-    step.bet = call.bet;
+    step.bets = call.bets;
     step.passes = call.passes;
     step.traced = call.traced;
     step.answers |= link.habit.LeadsToAnswers();
@@ -295,6 +311,8 @@ class LinkedCalls::Join {
   absl::flat_hash_set<uint32_t> continued_;      // answers that another message follows
   absl::flat_hash_map<Name, size_t> by_answer_;  // places of requests
   absl::flat_hash_map<Name, HandedCoin> handed_;
+  absl::flat_hash_set<const Channel*> keeping_;  // their connections
+  FirstCalls first_calls_;
   Habit unnamed_;  // of calls to no service, which never has a margin
   std::map<Pair, LinkCounts> counts_;
   std::vector<LinkedCall> judged_;
@@ -315,6 +333,7 @@ std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const Ho
   for (auto& [pair, link] : links_) {
     link.calls = link.ignored = 0;
     link.hindered = {};
+    link.untold_ignored *= kMemoryOfUntold;
     if (span.span % kSpansToFadeMarks == 0) link.habit.FadeMarks();
   }
   for (const Owner& owner : span.owners) {
@@ -325,6 +344,7 @@ std::vector<LinkedCalls::Step> LinkedCalls::Add(const Catalog& catalog, const Ho
     if (channel.inbound && !channel.replies.empty())
       consumer_from_[channel.service] = span.span + kRequestless;
   }
+  passing_.assign(span.traces.size(), Passing::kUnknown);
   if (std::ranges::none_of(span.owners, &Owner::followed_until)) return {};
   return Join(catalog, span, sparing, *this).Run();
 }

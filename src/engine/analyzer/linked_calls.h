@@ -27,7 +27,8 @@ class LinkedCalls {
     ServiceId caller = kNoService;  // the one of its services whose request it was
     ServiceId callee = kNoService;
     HostId client = kNoHost;  // that got the answer, if it may have a step of its own
-    StepBet bet;
+    StepBets bets;
+    Passing passing = Passing::kUnknown;
     bool passes = false;  // these two are as in LinkedCall
     bool traced = false;
     bool answers = false;  // the message that it leads to may end a chain. No hold can change this
@@ -44,7 +45,9 @@ class LinkedCalls {
     double followed = 1;          // the share of a span, lately
     // In the last span, while the caller was followed.
     uint32_t calls = 0;
-    uint32_t ignored = 0;
+    uint32_t ignored = 0;  // with those of earlier spans, in which the habit was not yet known
+    float untold_ignored = 0;
+    bool keeps_connections = false;  // as KeepsConnections() says of its callers
     std::array<uint32_t, kObstaclesOfCall> hindered{};  // those that were judged, by their obstacles
     // The same calls, and those of them whose kinds must be tried. These two fade.
     float lately = 0;
@@ -59,6 +62,8 @@ class LinkedCalls {
   std::vector<Step> Add(const Catalog& catalog, const HostSpan& span,
                         const std::set<ServiceId>& sparing = {});
   const std::map<Pair, Link>& links() const { return links_; }
+  // For each trace of the last span.
+  const std::vector<Passing>& passing() const { return passing_; }
 
  private:
   class Join;
@@ -66,6 +71,7 @@ class LinkedCalls {
   Link& LinkOf(Pair pair, SpanId span);
 
   std::map<Pair, Link> links_;
+  std::vector<Passing> passing_;
   // From when each process counts as a consumer, unless it takes a request first.
   std::map<ServiceId, SpanId> consumer_from_;
 };

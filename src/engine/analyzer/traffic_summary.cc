@@ -16,6 +16,12 @@ void AddClient(HostId host, std::vector<HostId>& clients) {
   if (host != kNoHost) InsertOnce(host, clients);
 }
 
+// If its callee's clients are redirected.
+bool MayBeSidecars(const Channel& calls, const HostSpan& span) {
+  const std::vector<ServiceId>& callers = span.owners[calls.owner].services;
+  return callers.empty() || std::ranges::count(callers, calls.service) > 0;
+}
+
 }  // namespace
 
 absl::flat_hash_map<ServiceId, uint32_t> SecondArrivals(const HostSpan& span) {
@@ -30,14 +36,25 @@ absl::flat_hash_map<ServiceId, uint32_t> SecondArrivals(const HostSpan& span) {
     if (channel.inbound) continue;
     const std::vector<ServiceId>& callers = span.owners[channel.owner].services;
     const bool by_itself = callers.size() == 1 && callers[0] == channel.service;
-    const bool by_sidecar = redirected.contains(channel.service) &&
-                            (callers.empty() || std::ranges::count(callers, channel.service) > 0);
+    const bool by_sidecar = redirected.contains(channel.service) && MayBeSidecars(channel, span);
     for (const Channel::Peer& peer : channel.peers) {
       if (peer.host == span.host && (by_itself || by_sidecar))
         again[channel.service] += peer.requests - peer.extra_turns;
     }
   }
   return again;
+}
+
+uint32_t TakenBySidecar(const HostSpan& span, const Channel& served, const Channel::Peer& peer) {
+  uint32_t redirected = 0;
+  for (const Channel::Use& use : served.uses)
+    redirected += use.redirected && use.peer == peer.host ? use.requests : 0;
+  const auto passes_them_on = [&](const Channel& calls) {
+    return !calls.inbound && calls.service == served.service && MayBeSidecars(calls, span) &&
+           std::ranges::count(calls.peers, span.host, &Channel::Peer::host) > 0;
+  };
+  if (redirected == 0 || std::ranges::none_of(span.channels, passes_them_on)) return 0;
+  return std::min(redirected, peer.requests - peer.extra_turns);
 }
 
 uint32_t TrafficSummary::Number(const Owner& owner) {

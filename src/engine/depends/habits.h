@@ -8,6 +8,7 @@
 
 #include "engine/budget/trial.h"
 #include "engine/catalog/catalog.h"
+#include "engine/depends/lateness.h"
 
 namespace ripplemap {
 
@@ -19,27 +20,24 @@ enum class Stage : uint8_t {
   kAnswered,  // the answer had left
 };
 
-// The calls of a habit that are alike until their replies are due.
-class CallKind {
+// How often shams and marks have looked unheld, by one of the two tests of sequels.h.
+class Stakes {
  public:
-  // The callee whose reply the request had last, or kNoService, and the stage.
-  using Key = std::pair<ServiceId, Stage>;
-
   // `hold_needed` is the shortest hold that the call's sequel was prompt enough for.
-  void AddUnheld(float hold_needed, bool linked);
-  void AddMark(bool went_on);
+  void AddUnheld(float hold_needed);
+  void AddMark(bool looks_unheld);
 
   // Whether marks and shams differ so much that no small flaw in the links can win the bet.
   bool HasMargin(uint32_t hold_us) const;
   // The log likelihood ratio of a mark, or 0 without a margin.
   double Score(uint32_t hold_us, bool looks_unheld) const;
-  // Whether most of them are linked to their answers, and holds have not shown that to mislead. A reply that
-  // nobody waits for is linked only when it happens to be read last.
-  bool IsLinked() const;
+  // The mean score of a mark.
+  double Yield(uint32_t hold_us) const;
+  bool MostlyLoses() const;
   // Whether more marks may yet give it a margin.
   bool IsUndecided() const;
   bool HasLostMarks() const { return lost_ > won_; }
-  // Halves the counts of marks, so that a kind which has failed is tried again.
+  // Halves the counts of marks, so that a test which has failed is tried again.
   void FadeMarks();
 
  private:
@@ -47,21 +45,44 @@ class CallKind {
   double LostShare() const;
 
   float unheld_ = 0;
-  float linked_ = 0;                          // of those
   std::array<float, kHoldLengths> prompt_{};  // of those, for each length of hold
   float won_ = 0;                             // marks
   float lost_ = 0;
+};
+
+// The calls of a habit that are alike until their replies are due.
+struct CallKind {
+  // The callee whose reply the request had last, or kNoService, and the stage.
+  using Key = std::pair<ServiceId, Stage>;
+
+  Stakes by_lateness;
+  Stakes by_patience;
+  Lateness lateness;
+  float unheld = 0;
+  float linked = 0;  // of those
+
+  void AddUnheld(bool is_linked);
+  bool HasMargin(uint32_t hold_us) const {
+    return by_lateness.HasMargin(hold_us) || by_patience.HasMargin(hold_us);
+  }
+  // Whether most of them are linked to their answers, and holds have not shown that to mislead. A reply that
+  // nobody waits for is linked only when it happens to be read last.
+  bool IsLinked() const { return linked > unheld / 2 && !by_patience.MostlyLoses(); }
 };
 
 // Counts of one caller's calls to one callee, while the caller was followed.
 struct LinkCounts {
   float calls = 0;
   float rows = 0;  // whose links lead back to a request
-  // The rest are among the rows.
+  // These four are among the rows.
   float closed = 0;
   float linked = 0;
   float in_time = 0;    // the reply came before the end of the answer
   float overtaken = 0;  // the answer left between the call and its reply
+  // The later requests that came while an ignored call was out, by whether they sent anything before its
+  // reply.
+  float went_on = 0;
+  float stalled = 0;
 };
 
 // A kernel's links err now and then, and the rows that they then make are the very ones that mislead. So what
@@ -73,10 +94,13 @@ class Habit {
   bool LeadsToAnswers() const;
   // Whether links lead from their replies to those messages.
   bool IsLinked() const;
-  // Whether next to none of their replies come in time to be waited for, and none is linked.
+  // Whether they do, and the answers seldom leave while such a call is out.
+  bool IsAwaited() const;
+  // Whether next to none of their replies come in time to be waited for, none is linked, and later requests
+  // have been seen to go on without them.
   bool IsIgnored() const;
   // Whether Witness::kReleased counts.
-  bool IsWitnessed() const;
+  bool IsWitnessed() const { return LeadsToAnswers() && IsAwaited(); }
 
   CallKind& kind(CallKind::Key key) { return kinds_[key]; }
   void FadeMarks();

@@ -1,8 +1,16 @@
 // Judges what followed each reply that one request got, and bets on the replies' coins.
 //
-// A sham looks unheld if its sequel is prompt: the kernel saw the reply release the request, or else the
-// answer follows at once. A mark looks
-// unheld if the request went on during the hold, or if nothing ties the answer to the held reply.
+// A wait needs two things: a later reply must make the answer later, and not by accident, as when the answer
+// only queues behind the work on that reply. An answer that follows at once shows both. After longer work the
+// kernel's witness rules out the accident, and one of two tests must show the lateness:
+//
+// - By lateness. A sham looks unheld only if its answer is among the quickest of its kind, and so does any
+//   mark whose answer is as quick. This rests on the coin.
+// - By patience. A sham looks unheld only if no timer of the process, nor of any process below it on the way,
+//   could have ended the wait until after the answer. Then a reply could have come later than the answer did.
+//
+// A mark also looks unheld if the request went on during the hold, or if nothing ties the answer to the
+// reply.
 //
 // Invariant: if the answer doesn't wait for the reply, then a trial that looks unheld as a sham does so as a
 // mark too, unless the kernel's witness is wrong. docs/internals/held-replies.md gives the argument.
@@ -23,11 +31,30 @@ struct StepBet {
   bool marked = false;
 };
 
+// The bets that one reply offers to the ways through it. A way's reach is the longest delay of its first
+// reply that is sure to have got this far, whatever the sleeps and calls below have absorbed.
+struct StepBets {
+  static constexpr Offset kEndless = INT32_MAX;
+
+  StepBet by_lateness;
+  StepBet by_patience;
+  StepBet out_of_reach;           // in its place, if the way's reach is too short for this request
+  Offset least_reach = kEndless;  // with which the test by patience is the better one. No coin changes it
+  Offset patience = 0;            // as in CallTrace
+  Offset rest = 0;                // from the reply to the answer
+
+  StepBet For(Offset reach) const;
+  Offset ReachAfter(Offset reach) const;
+};
+
 // A trial that an answer hands to its client, where that answer can't be held itself.
 struct HandedCoin {
   Coin coin;
   bool went_on = false;  // it is a mark that may not have delayed the answer
 };
+
+// How much of a short delay of a call's reply reaches its answer, where the answer is linked to that reply.
+enum class Passing : uint8_t { kUnknown, kAll, kNone };
 
 struct LinkedCall {
   CallTrace row;  // with the time of the reply's first packet
@@ -37,16 +64,24 @@ struct LinkedCall {
   // The coin is from the last call behind that reply instead, and `went_on` begins as in HandedCoin.
   bool handed = false;
 
+  // How it looks to one of the tests.
+  struct Look {
+    float hold_needed = 0;  // the shortest that its sequel is prompt enough for
+    bool loses = false;     // if it is a mark
+  };
+
   // JudgeRequest() sets the rest.
   CallKind::Key kind;
-  float hold_needed = 0;     // the shortest that its sequel is prompt enough for
+  Look by_lateness;
+  Look by_patience;
   bool went_on = false;      // of a mark
-  bool traced = false;       // it is linked, as such calls usually are
-  bool passes = false;       // it is prompt or traced, holds can test its kind, and its own hold didn't fail
-  bool wants_marks = false;  // its kind has no margin, but more marks may give it one
-  StepBet bet;
+  bool traced = false;       // it is linked, as such calls usually are, and few are overtaken
+  bool passes = false;       // it is prompt or linked, holds can test its kind, and its own hold didn't fail
+  bool wants_marks = false;  // more marks may give its kind a margin, or show whether that absorbs delays
+  StepBets bets;
   Obstacle obstacle = Obstacle::kNone;  // why it doesn't pass. It is only for operators
 
+  const Lateness& lateness() const { return habit->kind(kind).lateness; }
   bool linked() const { return row.witness >= Witness::kLinked; }
 };
 
@@ -54,6 +89,8 @@ struct LinkedCall {
 void JudgeRequest(std::span<LinkedCall> calls);
 // The trial of the judged request's last call that is known to hold up the answer by all of a hold.
 HandedCoin CoinOfAnswer(std::span<const LinkedCall> calls);
+// For a judged call.
+Passing PassingOf(const LinkedCall& call);
 // Adds a judged call to its kind.
 void Learn(const LinkedCall& call);
 

@@ -17,6 +17,7 @@ constexpr Micros kHalfLifeOfCounts = kHour;
 // Real runtimes' links join up to one call in 20 to the wrong request.
 constexpr float kLeastShareTraced = 0.08;  // of the calls at the top step
 constexpr float kFewestTraced = 10;
+constexpr float kMemoryOfWay = 0.95;
 constexpr float kFewestIgnored = 50;
 constexpr float kLeastShareIgnored = 0.95;  // a call with no row may be a slow request's, which waits
 constexpr float kMostShareLinked = 0.01;
@@ -63,6 +64,9 @@ void Steps::Add(const pb::Evidence& evidence, SpanId span) {
   chain.steps[0].Add(evidence.tally(), span);
   for (int i = 0; i < evidence.steps_size(); ++i) chain.steps[i + 1].Add(evidence.steps(i).tally(), span);
   chain.linked += static_cast<float>(links.linked());
+  if (const float ways = static_cast<float>(links.linked()) + static_cast<float>(links.refuted()); ways > 0)
+    chain.upheld =
+        std::lerp(static_cast<float>(links.linked()) / ways, chain.upheld, std::pow(kMemoryOfWay, ways));
   chain.prompt += links.prompt();
   opened_ += chain.HasBets() && !had_bets ? 1 : 0;
 }
@@ -142,7 +146,7 @@ std::optional<Steps::Trace> Steps::TraceOf(ServiceId id, const Origin& origin) c
     linked += chain.linked;
     const float calls = Find(through.empty() ? id : through.back()).calls;
     if (chain.linked >= std::max(kFewestTraced, kLeastShareTraced * calls) &&
-        chain.Weakest().statistic >= kLostAt)
+        chain.upheld >= kLeastShareTraced && chain.Weakest().statistic >= kLostAt)
       return Trace{.origin = id, .through = through};
   }
   if (origin.ignored < std::max(kFewestIgnored, kLeastShareIgnored * origin.calls) ||

@@ -119,6 +119,7 @@ class Steps {
     std::vector<Step> steps;  // from the bottom
     Micros began = 0;
     float linked = 0;  // as in pb::Evidence::Links. It fades
+    float upheld = 1;  // of its latest linked ways, the share that holds have not refuted
     uint64_t prompt = 0;
 
     const Step& Weakest() const;
@@ -131,7 +132,7 @@ class Steps {
     bool IsLost(double threshold, Micros now) const;
     bool IsStalled(const Step& step, double threshold, Micros now) const;
     double SecondsLeft(const Step& step, double threshold, Micros now, bool asked) const;
-    void serialize(auto& archive) { archive(steps, began, linked, prompt); }
+    void serialize(auto& archive) { archive(steps, began, linked, upheld, prompt); }
   };
   struct Origin {
     std::map<Through, Chain> chains;

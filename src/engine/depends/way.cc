@@ -22,7 +22,8 @@ void PackWays(std::span<const Way> ways, pb::Relay::Ways& packed) {
   packed.mutable_chain()->Assign(ways.front().chain.begin(), ways.front().chain.end());
   for (const Way& way : ways) {
     packed.add_answers(way.answer);
-    packed.add_flaws(way.stops << 1 | (way.linked ? 0 : 1));
+    packed.add_flaws(way.stops << 2 | (way.absorbed ? 2 : 0) | (way.linked ? 0 : 1));
+    packed.add_reach_us(way.reach);
     for (const StepBet& bet : way.bets)
       packed.add_bets(bet.odds == 0 ? 0 : CellOf({.odds = bet.odds, .marked = bet.marked}, bet.level));
   }
@@ -31,7 +32,7 @@ void PackWays(std::span<const Way> ways, pb::Relay::Ways& packed) {
 std::vector<Way> UnpackWays(const pb::Relay::Ways& packed, size_t service_count) {
   const Way::Chain chain(packed.chain().begin(), packed.chain().end());
   if (chain.empty() || chain.size() >= Way::kMostSteps || std::ranges::max(chain) >= service_count ||
-      packed.flaws_size() != packed.answers_size() ||
+      packed.flaws_size() != packed.answers_size() || packed.reach_us_size() != packed.answers_size() ||
       std::cmp_not_equal(packed.bets_size(), chain.size() * packed.answers_size()))
     return {};
   std::vector<Way> ways;
@@ -39,10 +40,12 @@ std::vector<Way> UnpackWays(const pb::Relay::Ways& packed, size_t service_count)
   for (int i = 0; i < packed.answers_size(); ++i) {
     Way& way = ways.emplace_back();
     way.chain = chain;
-    way.stops = packed.flaws(i) >> 1;
+    way.stops = packed.flaws(i) >> 2;
+    way.absorbed = (packed.flaws(i) & 2) != 0;
     way.linked = packed.flaws(i) % 2 == 0;
     way.answer = packed.answers(i);
-    if (way.stops >> chain.size() != 0) return {};
+    way.reach = static_cast<Offset>(packed.reach_us(i));
+    if (way.stops >> chain.size() != 0 || way.reach < 0) return {};
     while (way.bets.size() < chain.size()) {
       const Tally::Entry entry{*cell++};
       if (entry.cell >> 8 > kTrialMaxOdds || entry.level() > kTopLevel) return {};

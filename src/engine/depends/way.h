@@ -19,9 +19,11 @@ struct Way {
 
   Chain chain;  // the services that sent the replies, from the bottom
   absl::InlinedVector<StepBet, kMostSteps> bets;
-  uint32_t stops = 0;   // a bit for each step that did not pass it
-  bool linked = true;   // at every step
-  uint32_t answer = 0;  // the name of the last
+  uint32_t stops = 0;     // a bit for each step that did not pass it
+  bool linked = true;     // at every step
+  bool absorbed = false;  // at some step, by the habit of its kind
+  uint32_t answer = 0;    // the name of the last
+  Offset reach = StepBets::kEndless;
 
   void Add(ServiceId callee, StepBet bet, bool passes);
   // Whether that step's bet counts.

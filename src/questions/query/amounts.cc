@@ -55,9 +55,9 @@ double Within(Interval range, double value) { return std::max(range.low, std::mi
 struct Term {
   ServiceId other;
   bool leap;
-  bool waits;
+  bool waits;         // by proofs, or else by traces if the sum is of a traced service
   bool onward;        // the other's own amount counts
-  bool onward_waits;  // and the other is measured or inferred
+  bool onward_waits;  // and the other waits in the same sense
   double lost;        // the other's share as an origin
   double ratio;       // as Both takes it
   Estimate step;
@@ -99,7 +99,7 @@ class Paths {
 
 struct Sum {
   ServiceId id;
-  bool sure;          // measured or inferred
+  bool sure;          // measured, inferred or traced
   size_t end;         // of its terms
   Interval requests;  // the range of those that the amounts are of
   Estimate unlisted;  // its calls to origins that are no service
@@ -125,7 +125,7 @@ class Equations {
     for (const ServiceId id : spread.reached()) {
       const ServiceId subject = spread.towards_callers() ? id : asked;
       Sum sum = {.id = id,
-                 .sure = spread.BasisOf(id) <= Basis::kInferred,
+                 .sure = spread.BasisOf(id) <= Basis::kTraced,
                  .requests = spread.graph().RangeOfRequestsTo(subject)};
       if (const auto calls = unlisted.find(id); calls != unlisted.end()) {
         sum.unlisted = Estimate::OfCalls(calls->second.per_s(), spread.graph().RequestsTo(subject));
@@ -160,6 +160,7 @@ class Equations {
 
  private:
   void AddTerms(Sum& sum) {
+    const Basis weakest = std::max(spread_.BasisOf(sum.id), Basis::kInferred);
     const bool ruled_out = !spread_.MayWait(sum.id);
     for (const Call& step : spread_.StepsBack(sum.id)) {
       const double lost = spread_.origins().shares[step.other];
@@ -170,9 +171,9 @@ class Equations {
       terms_.push_back(
           {.other = step.other,
            .leap = passes_over,
-           .waits = step.waits(),
+           .waits = step.waits() || (step.traced && weakest == Basis::kTraced),
            .onward = onward,
-           .onward_waits = onward && spread_.BasisOf(step.other) <= Basis::kInferred,
+           .onward_waits = onward && spread_.BasisOf(step.other) <= weakest,
            .lost = lost,
            .ratio = (spread_.graph().RangeOfRequestsTo(step.other) / sum.requests).high,
            .step = {step.rates.share, step.rates.gain, step.calls_per_s},
@@ -272,7 +273,7 @@ Interval Amount::RangePerSecond(const Graph& graph, ServiceId subject, bool wait
 }
 
 void Amount::Describe(const Graph& graph, ServiceId subject, pb::BlastRadius::Hit& hit) const {
-  const bool waits = hit.basis() != "possible";
+  const bool waits = hit.basis() != "possible" && !hit.traced();
   const Interval share = {waits ? bounds.share.low : 0, bounds.share.high};
   const Interval per_s = RangePerSecond(graph, subject, waits);
   const double most_gain = (Interval{0, bounds.most_waits_per_s} / graph.RangeOfRequestsTo(subject)).high;

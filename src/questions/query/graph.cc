@@ -301,7 +301,7 @@ void Graph::AddSteps(ServiceId to, std::vector<size_t>& places) {
   for (const Ceiling& ceiling : node.ceilings_into) {
     if (places[ceiling.other] == kAbsent) continue;
     Call& step = node.steps_into[places[ceiling.other]];
-    step.no_delay = !step.waits() && RulesOutWait(ceiling.bound, step.rates.share.low);
+    step.no_delay = !step.waits() && !step.traced && RulesOutWait(ceiling.bound, step.rates.share.low);
   }
   for (const auto& [from, trace] : node.traces_into) {
     if (places[from] == kAbsent) continue;

@@ -67,7 +67,7 @@ struct Call {
   // Whether it is a leap over calls that may be steps too.
   bool passes_over() const { return leap && standing != Standing::kDriven && declared == nullptr; }
   bool measured() const { return standing == Standing::kWaits || depends != nullptr; }
-  bool waits() const { return measured() || implied || traced; }
+  bool waits() const { return measured() || implied; }  // by proofs alone
 };
 
 // One end's view of a bound on a pair's gain.

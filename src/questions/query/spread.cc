@@ -8,8 +8,8 @@
 namespace ripplemap::query {
 namespace {
 
-constexpr const char* kDependences[] = {"waits", "calls", "drives", "seen", "declared"};  // by Standing
-constexpr const char* kBases[] = {"measured", "inferred", "possible", "possible"};        // by Basis
+constexpr const char* kDependences[] = {"waits", "calls", "drives", "seen", "declared"};        // by Standing
+constexpr const char* kBases[] = {"measured", "inferred", "inferred", "possible", "possible"};  // by Basis
 
 Standing StandingOfStep(const Call& step) { return step.waits() ? Standing::kWaits : step.standing; }
 
@@ -65,8 +65,8 @@ std::span<const Call> Spread::StepsBack(ServiceId id) const {
 
 void Spread::NoteDirect(ServiceId origin) {
   const auto rank = [](const Call& step) {
-    return std::tuple(!step.measured(), StandingOfStep(step), step.stale, step.depends == nullptr,
-                      -step.rates.gain.low);
+    return std::tuple(!step.measured(), !step.traced, StandingOfStep(step), step.stale,
+                      step.depends == nullptr, -step.rates.gain.low);
   };
   for (const Call& step : StepsOn(origin)) {
     Tie& tie = ties_[step.other];
@@ -113,8 +113,9 @@ void Spread::Offer(ServiceId id, const Route& route) {
 Basis Spread::BasisOf(ServiceId id) const {
   const Tie& tie = ties_[id];
   if (tie.direct != nullptr && tie.direct->measured()) return Basis::kMeasured;
-  if (tie.route.no_delay) return Basis::kNoDelay;
-  return tie.route.sure > 0 ? Basis::kInferred : Basis::kPossible;
+  if (!tie.route.no_delay && tie.route.sure > 0) return Basis::kInferred;
+  if (tie.direct != nullptr && tie.direct->traced) return Basis::kTraced;
+  return tie.route.no_delay ? Basis::kNoDelay : Basis::kPossible;
 }
 
 void Spread::DescribePath(ServiceId id, Route route, pb::BlastRadius::Hit& hit) const {
@@ -151,7 +152,7 @@ void Spread::Describe(ServiceId id, pb::BlastRadius::Hit& hit) const {
   hit.set_optional(!needed_.empty() && !needed_[id]);
   hit.set_entry_point(graph_.IsEntryPoint(id));
   DescribePath(id, route, hit);
-  if (basis == Basis::kInferred && tie.direct != nullptr && tie.direct->traced) hit.set_traced(true);
+  if (basis == Basis::kTraced) hit.set_traced(true);
   if (tie.direct != nullptr && route.steps == 1) hit.set_experiment(ExperimentOf(*tie.direct));
   if (const pb::Edge* depends = tie.direct != nullptr ? tie.direct->depends : nullptr) {
     if (!depends->has_why_no_gain()) hit.set_gain(depends->gain());
@@ -178,7 +179,7 @@ std::vector<ServiceId> Ranked(const Spread& spread, const std::function<double(S
     const ServiceId id = by_name[place];
     if (!spread.Reached(id)) continue;
     const Basis basis = spread.BasisOf(id);
-    keys.emplace_back(std::max(basis, Basis::kInferred), -weight(id), basis, spread.StandingOf(id),
+    keys.emplace_back(std::max(basis, Basis::kTraced), -weight(id), basis, spread.StandingOf(id),
                       spread.StepsTo(id), place);
   }
   std::ranges::sort(keys);

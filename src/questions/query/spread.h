@@ -12,7 +12,8 @@
 
 namespace ripplemap::query {
 
-enum class Basis : uint8_t { kMeasured, kInferred, kPossible, kNoDelay };
+// A traced tie rests on no proof. Answers count it among the inferred ones, and give it no lower bound.
+enum class Basis : uint8_t { kMeasured, kInferred, kTraced, kPossible, kNoDelay };
 
 struct Origins {
   std::span<const double> shares;         // for each service, of its instances
@@ -102,7 +103,8 @@ std::vector<ServiceId> Ranked(const Spread& spread, const std::function<double(S
 // Adds one row to an answer's counts.
 void CountBasis(Basis basis, auto& counts) {
   if (basis == Basis::kMeasured) counts.set_measured_count(counts.measured_count() + 1);
-  if (basis == Basis::kInferred) counts.set_inferred_count(counts.inferred_count() + 1);
+  if (basis == Basis::kInferred || basis == Basis::kTraced)
+    counts.set_inferred_count(counts.inferred_count() + 1);
   if (basis >= Basis::kPossible) counts.set_possible_count(counts.possible_count() + 1);
   if constexpr (requires { counts.no_delay_count(); }) {
     if (basis == Basis::kNoDelay) counts.set_no_delay_count(counts.no_delay_count() + 1);

@@ -46,6 +46,7 @@ void Activity::Add(const ThreadEvent& event) {
       Thread& thread = Running(event.thread, event.time);
       Stir(thread.input, event.time);
       thread.sleep.deadline = kNever;
+      Keep(thread, kNever);
       SetAwake(thread, false, event.time);
       threads_.erase(event.thread);
       return;
@@ -77,10 +78,8 @@ Activity::Thread& Activity::Running(uint32_t id, Nanos now) {
     burst_.until = 0;  // nothing that was seen woke it
     SetAwake(thread, true, now);
   }
-  if (IsAlone(now) && burst_.input && thread.input != burst_.input && !thread.HandlesAnother(burst_.input)) {
+  if (IsAlone(now) && burst_.input && thread.input != burst_.input && !thread.HandlesAnother(burst_.input))
     thread.TakeUp(burst_.input);
-    thread.rested = burst_.rested;
-  }
   return thread;
 }
 
@@ -95,8 +94,13 @@ Activity::Actor& Activity::ActorIn(const ThreadEvent& event, Thread& thread) {
 
 void Activity::SetAwake(Thread& thread, bool awake, Nanos now) {
   if (std::exchange(thread.awake, awake) == awake) return;
+  began_ = std::min(began_, now);
   if (awake) {
     awake_.push_back(&thread);
+    if (thread.sleep.began != 0 && !thread.sleep.PollsLock()) {
+      thread.waited = now;
+      thread.wait_deadline = thread.sleep.deadline;
+    }
     if (thread.sleep.deadline != kNever) deadlines_.erase(deadlines_.find(thread.sleep.deadline));
     return;
   }
@@ -132,6 +136,7 @@ void Activity::GoToSleep(const ThreadEvent& event) {
   thread.is_monitor = is_go_ && thread.naps > 2 && !thread.uses_sockets;
   if (thread.is_monitor) {
     thread.sleep.deadline = kNever;
+    Keep(thread, kNever);
     return SetAwake(thread, false, event.time);
   }
   SetAwake(thread, true, event.time);
@@ -153,6 +158,9 @@ void Activity::GoToSleep(const ThreadEvent& event) {
         (request->watchdog < event.time || sleep.deadline < request->watchdog))
       request->watchdog = sleep.deadline;
   }
+  const bool is_handler = IsOpen(thread.handles.get());
+  if (is_handler && !sleep.PollsLock()) thread.handles->readers_deadline = sleep.deadline;
+  Keep(thread, is_handler ? kNever : sleep.deadline);
   thread.sleep = sleep;
   SetAwake(thread, false, event.time);
 }
@@ -169,18 +177,17 @@ void Activity::Wake(const ThreadEvent& event) {
     NoteSleep(thread, thread.sleep);
     thread.sole = {};
   }
-  const bool had_rested = thread.rested;
-  thread.rested |= now - thread.sleep.began > kSameMoment && !thread.sleep.PollsLock();
   if (waker != nullptr) {
+    const Request* request = RequestOf(waker->input);
+    if (request != nullptr && request->reader == event.thread && thread.sleep.inside &&
+        !thread.sleep.PollsLock())
+      waker->input->held_reader = true;
     WakeByThread(thread, *waker, now);
   } else if (const Timer* timer = DueTimer(thread, now)) {
     if (!thread.sleep.inside && timer->input != thread.input) thread.TakeUp(timer->input);
-    thread.rested = had_rested || (!thread.sleep.PollsLock() && !NapPassesDelayOn(thread, *timer, now));
-    burst_.rested |= thread.rested;
   } else {
-    thread.first_deadline = std::min(deadlines_.empty() ? kNever : *deadlines_.begin(), FirstTimer());
     if (awake_.empty()) {
-      burst_ = {now, thread.first_deadline};
+      burst_ = {now, std::min(deadlines_.empty() ? kNever : *deadlines_.begin(), FirstTimer())};
     } else {
       ++burst_.stirrings;
     }
@@ -208,13 +215,10 @@ void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
     return;
   }
 
-  if (input && sleep.began < input->arrived && !polls_lock)
-    input->awaited_until = std::min(input->awaited_until, sleep.deadline);
   const bool again = input == thread.input && thread.was_sole.until != 0;
   const bool sole = GroundOf(waker, waker, now) != Ground::kNone && (again || sleep.began < input->arrived) &&
                     sleep.deadline > input->arrived + kTimerMargin;
   if (!sole && same_request && now < thread.sole.until) return;
-  thread.rested = waker.rested;
   if (!sole) return thread.TakeUp(input);
   if (again && sleep.inside) {
     thread.sole = thread.was_sole;
@@ -224,19 +228,6 @@ void Activity::WakeByThread(Thread& thread, const Thread& waker, Nanos now) {
   thread.TakeUp(input, SoleAfter(sleep, now, in_job));
   thread.woken_from = sleep.stack;
   if (in_job && thread.handles) thread.handles->reader_blocked = true;
-}
-
-bool Activity::NapPassesDelayOn(const Thread& thread, const Timer& timer, Nanos now) {
-  Input* reply = thread.input.get();
-  // A loop's timer is surely the reply's only if nothing else has happened since.
-  const bool is_its_own = thread.sleep.inside || (IsAlone(now) && burst_.input == thread.input);
-  if (!IsOpen(RequestOf(thread.input)) || reply->depth == 0 || !is_its_own) return false;
-  if (first_napper_ == 0) first_napper_ = thread.least_deep;
-  Naps& naps = (*naps_)[{first_napper_, thread.sleep.inside ? thread.least_deep - thread.sleep.stack : 0}];
-  if (++reply->naps == 1)
-    naps.Add(reply->arrived - reply->request->first_called, timer.deadline - reply->arrived);
-  // A loop may take the last millisecond apart. More naps are a poll for something else.
-  return reply->naps <= 2 && naps.PassDelaysOn();
 }
 
 const Activity::Timer* Activity::DueTimer(const Thread& thread, Nanos now) const {
@@ -268,6 +259,28 @@ Nanos Activity::FirstTimer() {
   absl::erase_if(timers_, [&](const auto& timer) { return timer.second.deadline < asleep_since_; });
   for (const auto& [object, timer] : timers_) first = std::min(first, timer.deadline);
   return first;
+}
+
+void Activity::Keep(Thread& thread, Nanos deadline) {
+  if (thread.keeps == deadline) return;
+  if (thread.keeps != kNever) kept_.erase(kept_.find(thread.keeps));
+  if (deadline != kNever) kept_.insert(deadline);
+  thread.keeps = deadline;
+}
+
+Nanos Activity::FirstTimerFor(const Input& reply, const Thread& reader, Call& call) {
+  // A thread whose sleep began before the following has let all calls since then go by, so its timeout is
+  // longer.
+  const Nanos unseen = reply.arrived + (reply.arrived - began_);
+  const Nanos handlers = reader.handles == reply.request ? kNever : reply.request->readers_deadline;
+  const Nanos first = std::min({handlers, kept_.empty() ? kNever : *kept_.begin(), FirstTimer(), unseen});
+  // A quick reply can come before its timeout is set. Then the socket's earlier calls must tell.
+  const auto may_set_one = [&](const Thread* other) {
+    return other != &reader && other->input.get() != &reply && RequestOf(other->input) == reply.request.get();
+  };
+  if (reader.waited > call.sent && std::ranges::none_of(awake_, may_set_one))
+    call.untimed = std::min(first, reader.wait_deadline) - call.sent;
+  return std::min(first, call.sent + call.untimed);
 }
 
 Activity::Sole Activity::SoleAfter(const Sleep& sleep, Nanos woken, bool in_job) {

@@ -9,17 +9,15 @@
 // is the sole cause of a send in these cases, which journal/kernel-witnesses.md argues:
 //
 // - Alone. The whole process slept when it came. Since then nothing else has come in, and no timer that was
-// set
-//   before is near.
+//   set before is near.
 // - Handed on. It woke its reader, and each thread from there to the sender had slept since before it came.
-// Each
-//   of them either slept inside this request's job, or acted within kBriefRun. No timer of theirs was near,
-//   and nothing else worked for the request meanwhile.
+//   Each of them either slept inside this request's job, or acted within kBriefRun. No timer of theirs was
+//   near, and nothing else worked for the request meanwhile.
 // - In program order. The sender read the request, made the call, slept on the call's socket alone, and has
 //   never left its job. Others may then work for the request too, unless it has had them set a timer.
 //
-// A sleep between the input and the send may absorb a delay, so each step says whether it had one. Locks
-// and the naps that naps.h trusts don't count.
+// A timeout may end the wait for a reply, and any thread may keep it. Whichever does must sleep with a
+// deadline that is no later. So each reply is given the first deadline of the whole process.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -30,7 +28,6 @@
 
 #include "roles/agent/threads/bpf/events.h"
 #include "roles/agent/threads/causes.h"
-#include "roles/agent/threads/naps.h"
 
 namespace ripplemap::threads {
 
@@ -40,13 +37,12 @@ struct Call {
   uint64_t sender = 0;
   Nanos sent = 0;
   Nanos patience = 0;  // the timeout with which a caller last slept on this socket alone for its own reply
+  Nanos untimed = 0;   // how long after an earlier call on this socket the process's first timer was due
 };
 
 // Each method takes the event that it is about. Events must come in order, with none missing.
 class Activity {
  public:
-  explicit Activity(std::shared_ptr<NapsByPlace> naps) : naps_(std::move(naps)) {}
-
   static uint64_t ActorOf(const ThreadEvent& event) {
     return event.goroutine != 0 ? event.goroutine : event.thread;
   }
@@ -122,12 +118,13 @@ class Activity {
     std::shared_ptr<Input> set_aside;  // its own, while it reads for other handlers
     Sleep sleep;                       // its latest
     Sleep roused_from;                 // the one that something outside the process last ended
-    bool rested = false;               // as in Step
-    Nanos first_deadline = 0;          // in the process, when it was roused
     Nanos roused = 0;                  // when that was, if it has neither read nor sent since
     Nanos woken_early = 0;             // before it had quite gone to sleep
 
-    uint64_t woken_from = 0;  // the place from which this input woke it
+    Nanos waited = 0;              // when its last sleep ended, but for a lock
+    Nanos wait_deadline = kNever;  // of that sleep
+    Nanos keeps = kNever;          // its entry in `kept_`
+    uint64_t woken_from = 0;       // the place from which this input woke it
     uint64_t alarm_stack = 0;
     Nanos alarm = kNever;
     Timer timer;  // the one for which it last slept
@@ -150,7 +147,6 @@ class Activity {
     Nanos until = 0;    // the first deadline that stood then, or 0 once something else has come in
     int stirrings = 0;  // further wake-ups from outside, that are not known to be harmless
     std::shared_ptr<Input> input;
-    bool rested = false;
   };
 
   Thread& Find(uint32_t id);
@@ -164,12 +160,13 @@ class Activity {
   void Wake(const ThreadEvent& event);
   void WakeByThread(Thread& thread, const Thread& waker, Nanos now);
 
-  bool NapPassesDelayOn(const Thread& thread, const Timer& timer, Nanos now);
   const Timer* DueTimer(const Thread& thread, Nanos now) const;
   bool IsAlone(Nanos until) const { return until < burst_.until && burst_.stirrings == 0; }
   void SetTimer(const ThreadEvent& event);
   void ReadPipe(const ThreadEvent& event);
   Nanos FirstTimer();
+  void Keep(Thread& thread, Nanos deadline);
+  Nanos FirstTimerFor(const Input& reply, const Thread& reader, Call& call);
   Sole SoleAfter(const Sleep& sleep, Nanos woken, bool in_job);
   void ReadInBurst(const Thread& thread, const std::shared_ptr<Input>& input, const Call* call);
   Ground GroundOf(const Thread& thread, const Actor& actor, Nanos now) const;
@@ -181,8 +178,10 @@ class Activity {
       pipes_;                                    // that it writes, with the last writer's input
   absl::flat_hash_map<uint64_t, Timer> timers_;  // that belong to no sleep
   absl::btree_multiset<Nanos> deadlines_;        // of the sleeping threads
-  std::shared_ptr<NapsByPlace> naps_;
-  uint64_t first_napper_ = 0;  // its idle place
+  // The deadline of each thread's last sleep, unless it is a request's handler. It stands while the thread is
+  // awake, since the timer may only have to be set again.
+  absl::btree_multiset<Nanos> kept_;
+  Nanos began_ = kNever;  // to follow the process
   std::vector<const Thread*> awake_;
   Burst burst_;
   Nanos asleep_since_ = 0;

@@ -43,7 +43,6 @@ void Activity::ReadInBurst(const Thread& thread, const std::shared_ptr<Input>& i
     // The burst's own call has drawn this reply, so it is nothing new.
     if (thread.roused > burst_.began && Coincide(thread.roused, input->arrived)) --burst_.stirrings;
     input->came_at_once = true;
-    burst_.rested = false;
     burst_.input = input;
   } else {
     burst_.until = 0;
@@ -74,11 +73,8 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
     blocked = is_own && sleep.inside && on_socket;
     if (is_own) call->patience = blocked ? sleep.deadline - sleep.began : 0;
     thread.TakeUp(input, SoleAfter(sleep, roused, blocked || (is_own && sleep.inside && sleep.IsPoll())));
-    thread.rested = false;
-    input->awaited_until = is_go_ ? thread.first_deadline : std::min(sleep.deadline, FirstTimer());
   } else if (thread.input != input) {
     thread.TakeUp(input);
-    thread.rested = false;
   }
   if (call == nullptr || !input->request) {
     actor.input = input;
@@ -86,7 +82,6 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
   }
 
   const Nanos watchdog = input->request->watchdog > input->arrived ? input->request->watchdog : kNever;
-  input->awaited_until = std::min(input->awaited_until, watchdog);
   if (read.goroutine != 0) {
     // Go has no read that doesn't block. Its deadline is among the process's timers, and can't be told.
     const bool found_empty = std::exchange(static_cast<Goroutine&>(actor).awaited, 0) == read.object;
@@ -94,8 +89,10 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
     actor.input = input;
     input->deadline = watchdog;
   } else if (blocked) {
-    input->deadline = input->awaited_until = std::min(watchdog - call->sent, call->patience) + call->sent;
+    input->deadline = std::min(watchdog - call->sent, call->patience) + call->sent;
   }
+  input->first_timer = FirstTimerFor(*input, thread, *call);
+  input->held_reader |= blocked && call->sender == input->request->reader;
   if (blocked && actor.handles) input->blocked_reader = actor.handles->reader_blocked = true;
   return woke;
 }
@@ -145,11 +142,10 @@ Step Activity::Send(const ThreadEvent& send) {
     } else {
       if (thread.input && RequestOf(thread.input) != RequestOf(actor.input)) thread.input->strayed = true;
       thread.TakeUp(actor.input);
-      thread.rested = send.time - actor.input->arrived > kBriefRun;
     }
   }
   Stir(thread.input, send.time);
-  return {thread.input, GroundOf(thread, actor, send.time), thread.rested};
+  return {thread.input, GroundOf(thread, actor, send.time)};
 }
 
 Step Activity::SendFirst(const ThreadEvent& send, const Call& dial) {
@@ -161,7 +157,6 @@ Step Activity::SendFirst(const ThreadEvent& send, const Call& dial) {
   if (ActorIn(send, thread).HandlesAnother(dialler) || (step.input && !IsOpen(RequestOf(dialler))))
     return step;
   thread.TakeUp(dialler);
-  thread.rested = true;
   return dial.step;
 }
 

@@ -30,7 +30,6 @@ struct Request {
   uint64_t reader = 0;   // the thread or goroutine
   Nanos usual_wait = 0;  // of a delivery: for the earlier messages on its connection
   bool has_calls = false;
-  Nanos first_called = 0;
   bool abandoned = false;       // no answer can follow
   bool muddled = false;         // another request may have overlapped it, or events were lost
   bool reader_blocked = false;  // its reader has slept for a call
@@ -54,7 +53,8 @@ struct Request {
     Nanos at = 0;
   };
   std::array<Stir, 2> stirs;
-  Nanos watchdog = kNever;  // the next deadline that it has had another thread than its reader take
+  Nanos readers_deadline = kNever;  // of its reader's last sleep, but for a lock
+  Nanos watchdog = kNever;          // the next deadline that it has had another thread than its reader take
 
   // Whether its handler has left the job if it waits for that socket. It may read a body before its calls.
   bool EndsByReading(uint64_t awaited) const { return has_calls && awaited == socket; }
@@ -72,8 +72,6 @@ enum class Ground : uint8_t {
 struct Step {
   std::shared_ptr<Input> input;  // may be null
   Ground ground = Ground::kNone;
-  // The work on the input slept before the send, in a way that may hide a late input.
-  bool rested = false;
 };
 
 // A message that a process has read: a request, or a reply with all its pieces.
@@ -84,9 +82,9 @@ struct Input {
   Nanos arrived = 0;                 // of the latest piece
   bool blocked_reader = false;       // the request's reader made the call, and slept on its socket alone
 
-  Nanos deadline = 0;       // of that sleep, or of the request's watchdog
-  Nanos awaited_until = 0;  // had it not come, no timer could have let the request go on before then
-  int naps = 0;             // of the work on it
+  Nanos deadline = 0;        // of that sleep, or of the request's watchdog
+  Nanos first_timer = 0;     // had it not come, no timer of the process could have ended the wait before then
+  bool held_reader = false;  // the request's reader waited for it, and so could take no other request
   bool overlapped = false;  // other requests' calls were open on its socket, and may have been answered first
   // It came before the process slept again, so it shares the ground of what set its call off, and has none
   // itself.
@@ -95,8 +93,6 @@ struct Input {
   // What the walk back from an answer found.
   bool linked = false;
   Ground ground = Ground::kNone;
-  bool is_last = false;
-  bool rested = false;   // at any step from here on
   bool strayed = false;  // it led to another request's answer, so its call may be that one's
 };
 

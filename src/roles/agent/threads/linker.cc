@@ -25,6 +25,8 @@ constexpr uint32_t kMostPieces = 3;
 constexpr size_t kMostOpen = 32;  // requests or calls, on one connection
 constexpr uint64_t kEventsBetweenTrims = 4096;
 constexpr Nanos kNanosInMicro = 1000;
+// No row's answer is awaited for longer, and a bound packs better.
+constexpr Micros kMostPatience = 4 * kSecond;
 
 bool IsAlert(uint32_t bytes) { return bytes == kAlert + kOverheads[1] || bytes == kAlert + kOverheads[2]; }
 
@@ -47,7 +49,6 @@ void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
   request.closed = request.in_program_order || RequestOf(answer.input) == &request;
   NoteSend(request, now);
   Ground ground = answer.ground;
-  bool rested = answer.rested;
 
   for (Input* reply = answer.input.get(); reply != nullptr; reply = reply->call.input.get()) {
     if (reply->request.get() != &request) {
@@ -56,26 +57,22 @@ void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
     }
     reply->linked = true;
     reply->ground = reply->came_at_once ? Ground::kNone : ground;
-    reply->is_last = reply == answer.input.get();
-    reply->rested = rested;
     ground = std::min(ground, reply->call.ground);
-    rested |= reply->call.rested;
   }
 }
 
 Witness WitnessOf(const Input& reply, Nanos read) {
   const Request& request = *reply.request;
   if (request.answered < read) {
-    const bool is_sure = request.last_answered < read && !request.muddled && !reply.strayed;
+    const bool is_sure =
+        request.last_answered < read && !request.muddled && !reply.strayed && !reply.held_reader;
     return is_sure ? Witness::kIgnored : Witness::kUnknown;
   }
   if (reply.overlapped && reply.strayed) return Witness::kUnknown;
   const bool in_order = reply.blocked_reader && request.in_program_order;
-  // A later call may join a job that had begun before, and so absorb any delay that a timeout would end.
-  const bool is_awaited = reply.awaited_until - kTimerMargin > request.answered;
-  Ground ground = is_awaited || reply.is_last ? reply.ground : Ground::kNone;
-  if (in_order && is_awaited) ground = std::max(ground, Ground::kJob);
-  if (!reply.linked || reply.rested) ground = Ground::kNone;
+  Ground ground = reply.ground;
+  if (in_order && reply.linked && request.answered + kTimerMargin < reply.deadline)
+    ground = std::max(ground, Ground::kJob);
   if (ground == Ground::kFirm || (ground == Ground::kJob && *request.taken_over < read - kDistrust))
     return Witness::kReleased;
   return reply.linked || in_order ? Witness::kLinked : Witness::kUnknown;
@@ -108,7 +105,7 @@ bool Linker::ControlFrames::Match(const ThreadEvent& event) {
 
 void Linker::Begin(uint16_t place, uint32_t owner) {
   End(place);
-  processes_.emplace(place, Process{.owner = owner, .activity = Activity(naps_)});
+  processes_.emplace(place, Process{.owner = owner});
 }
 
 void Linker::End(uint16_t place) {
@@ -122,7 +119,7 @@ void Linker::Restart(Process& process) {
   for (const auto& [id, socket] : process.sockets) {
     if (Request* request = OwnRequest(socket.input)) request->muddled = true;
   }
-  process = {.owner = process.owner, .gaps = process.gaps, .activity = Activity(naps_)};
+  process = {.owner = process.owner, .gaps = process.gaps};
 }
 
 void Linker::NoteGaps(uint16_t place, uint32_t gaps) {
@@ -260,7 +257,7 @@ void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send)
   if (request == nullptr) {
     call.step = {};
   } else {
-    if (!std::exchange(request->has_calls, true)) request->first_called = send.time;
+    request->has_calls = true;
     NoteSend(*request, send.time);
   }
 
@@ -278,12 +275,13 @@ void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send)
 
 void Linker::BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived) {
   const Nanos last = socket.input ? socket.input->arrived : 0;
-  const Nanos patience = std::exchange(socket.replied, {}).patience;
+  const Call earlier = std::exchange(socket.replied, {});
   if (!socket.calls.empty()) {
     socket.replied = std::move(socket.calls.front());
     socket.calls.erase(socket.calls.begin());
   }
-  socket.replied.patience = patience;
+  socket.replied.patience = earlier.patience;
+  socket.replied.untimed = earlier.untimed;
   socket.pieces = 0;
   const Step& step = socket.replied.step;
   const Request* request = RequestOf(step.input);
@@ -360,7 +358,6 @@ void Linker::Close(Process& process, const ThreadEvent& event) {
 
 void Linker::Trim() {
   if (unix_replies_.size() > kMostObjects) unix_replies_ = {};
-  if (naps_->size() > kMostObjects) *naps_ = {};
   const auto size = [](const auto& entry) {
     return entry.second.activity.size() + entry.second.sockets.size();
   };
@@ -389,6 +386,8 @@ std::vector<TimedTrace> Linker::Take(Micros until) {
     row.called = offset(piece.called);
     row.resumed = offset(piece.resumed);
     row.answered = offset(request.answered);
+    row.patience = static_cast<Offset>(
+        std::clamp<Micros>(piece.reply->first_timer / kNanosInMicro - base, 0, kMostPatience));
     row.answer = request.answer;
     row.request = request.carrier;
     row.closed = request.closed;

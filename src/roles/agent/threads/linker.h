@@ -111,7 +111,6 @@ class Linker {
 
   absl::flat_hash_map<uint16_t, Process> processes_;
   absl::flat_hash_map<uint64_t, UnixReply> unix_replies_;  // by the client's socket
-  std::shared_ptr<NapsByPlace> naps_ = std::make_shared<NapsByPlace>();
   std::vector<Piece> pieces_;
   uint32_t next_name_;
   uint64_t events_ = 0;

@@ -19,11 +19,17 @@ constexpr uint64_t kC = 12;
 constexpr uint32_t kMain = 100;  // threads
 constexpr uint32_t kHelper = 101;
 constexpr uint32_t kWorker = 102;
+constexpr int kFollowedMs = 2000;  // before a test begins
 
 // Writes the events of process 0. Each takes 10 microseconds.
 class LinkerTest : public testing::Test {
  protected:
-  LinkerTest() { linker_.Begin(0, 7); }
+  LinkerTest() {
+    linker_.Begin(0, 7);
+    Add(kWorker, kThreadRuns);
+    Idle(kWorker);
+    Pass(kFollowedMs);
+  }
 
   void Pass(double ms) { now_ += static_cast<Nanos>(ms * 1e6); }
   void Add(uint32_t thread, ThreadEventKind kind, ThreadEvent event = {}) {
@@ -83,6 +89,7 @@ class LinkerTest : public testing::Test {
     return rows_;
   }
   Witness WitnessOf(uint64_t socket) { return Rows().at(socket).witness; }
+  int PatienceMs(uint64_t socket) { return (Rows().at(socket).patience + 500) / 1000; }
 
   Linker linker_{500};
   Nanos now_ = 1'000'000'000;
@@ -107,6 +114,7 @@ TEST_F(LinkerTest, AHandlerThatBlocksIsReleasedByEachOfItsCalls) {
                                       .called = -3020,
                                       .resumed = 0,
                                       .answered = 20020,
+                                      .patience = Rows().at(kB).patience,
                                       .witness = kReleased,
                                       .closed = true}));
 }
@@ -121,30 +129,57 @@ TEST_F(LinkerTest, AHandlerThatSoonGivesUpMayBeQuickerWithoutTheReply) {
   EXPECT_EQ(WitnessOf(kB), kLinked);
 }
 
-class NapTest : public LinkerTest {
- protected:
-  // B takes 3 and 7 ms in turn.
-  Witness PlayWithNaps(double after_quick_ms, double after_slow_ms) {
-    KeepBusy();
-    for (int request = 0; request < 8; ++request) {
-      const bool is_slow = request % 2 == 1;
-      BeginInPool();
-      Send(kMain, kB);
-      Sleep(kMain, kSleepsOnOneFile, kDeep);
-      Pass(is_slow ? 4 : 0);
-      Receive(kMain, kB);
-      Sleep(kMain, kSleepsForTime, kDeep - 500, is_slow ? after_slow_ms : after_quick_ms);
-      Pass(is_slow ? after_slow_ms : after_quick_ms);
-      Wake(kMain);
-      Send(kMain, kClient);
-    }
-    return WitnessOf(kB);
+TEST_F(LinkerTest, PatienceLastsNoLongerThanTheProcessHasBeenFollowed) {
+  BeginInPool();
+  Block(kMain, kB);
+  EXPECT_EQ(PatienceMs(kB), kFollowedMs + 6);
+}
+
+TEST_F(LinkerTest, AWatchdogThatSleepsForAnEarlierRequestEndsPatience) {
+  Wake(kWorker);
+  Sleep(kWorker, kSleepsOnFutex, kPool, 40);
+  Idle(kMain);
+  Receive(kMain, kClient);
+  Block(kMain, kB);
+  EXPECT_EQ(PatienceMs(kB), 34);
+  Pass(35);
+  Wake(kWorker);
+  Block(kMain, kC);
+  EXPECT_EQ(PatienceMs(kC), 0) << "it is awake, and has yet to set its next deadline";
+}
+
+TEST_F(LinkerTest, SoDoesOneThatTheRequestHasJustWoken) {
+  BeginInPool();
+  Wake(kHelper, kMain);
+  Block(kMain, kB);
+  EXPECT_EQ(PatienceMs(kB), 0);
+}
+
+TEST_F(LinkerTest, TheTimeoutOfAHandlerEndsThePatienceOfItsOwnCallsAlone) {
+  BeginInPool();
+  Receive(kWorker, kOtherClient);
+  Sleep(kWorker, kSleepsForTime, kDeep, 20);
+  Wake(kHelper, kMain);
+  Sleep(kMain, kSleepsOnFutex, kDeep, 100);
+  Block(kHelper, kB);
+  EXPECT_EQ(PatienceMs(kB), 97);
+}
+
+TEST_F(LinkerTest, AReplyIsNotIgnoredIfTheHandlerWaitsForItAfterAnswering) {
+  BeginInPool();
+  Send(kMain, kClient);
+  Block(kMain, kB);
+  EXPECT_EQ(WitnessOf(kB), kUnknown);
+  for (const uint64_t handlers_place : {kDeep, kPool}) {
+    BeginInPool();
+    Send(kMain, kClient);
+    Wake(kHelper, kMain);
+    Sleep(kMain, kSleepsOnFutex, handlers_place);
+    Block(kHelper, kC);
+    Wake(kMain, kHelper);
+    EXPECT_EQ(WitnessOf(kC), handlers_place == kDeep ? kUnknown : kIgnored);
   }
-};
-
-TEST_F(NapTest, OneOfSomeLengthPassesADelayOn) { EXPECT_EQ(PlayWithNaps(20, 20), kReleased); }
-
-TEST_F(NapTest, OneUntilAFixedTimeAbsorbsIt) { EXPECT_EQ(PlayWithNaps(20, 16), kLinked); }
+}
 
 TEST_F(LinkerTest, TwoMessagesOfAPingsLengthAreNoPing) {
   BeginInPool();
@@ -335,19 +370,13 @@ TEST_F(LoopTest, BesideABusyThreadIsNotReleasedAfterLongWork) {
 }
 
 TEST_F(LoopTest, GoesOnThroughATimerFdThatTheReplySet) {
-  for (int request = 0; request < 7; ++request) {
-    BeginInLoop();
-    Send(kMain, kB);
-    Loop();
-    Pass(3 * request);
-    Receive(kMain, kB);
-    Add(kMain, kTimerIsSet, {.instant = now_ + 12'000'000, .object = 77});
-    Loop();
-    Pass(12);
-    Wake(kMain);
-    Add(kMain, kPipeIsRead, {.object = 77});
-    EXPECT_EQ(AnswerAfter(0), request < 5 ? kLinked : kReleased);
-  }
+  PlayUntilTheWork();
+  Add(kMain, kTimerIsSet, {.instant = now_ + 12'000'000, .object = 77});
+  Loop();
+  Pass(12);
+  Wake(kMain);
+  Add(kMain, kPipeIsRead, {.object = 77});
+  EXPECT_EQ(AnswerAfter(0), kReleased);
 }
 
 TEST_F(LoopTest, AWeakLaterStepWeakensTheEarlierCall) {
@@ -368,14 +397,17 @@ TEST_F(LoopTest, AStrongLaterStepDoesNotMendAWeakOne) {
   EXPECT_EQ(WitnessOf(kC), kReleased);
 }
 
-TEST_F(LoopTest, ALaterCallMayAbsorbADelayThatATimeoutEnds) {
+TEST_F(LoopTest, HasPatienceUntilItsTimeoutOnlyIfItHasSleptSinceTheCall) {
   PlayUntilTheWork(100);
   Send(kMain, kC);
-  Loop();
-  Pass(150);
-  Receive(kMain, kC);
-  EXPECT_EQ(AnswerAfter(0), kLinked);
-  EXPECT_EQ(WitnessOf(kC), kReleased);
+  Read(kMain, kC);
+  EXPECT_EQ(PatienceMs(kB), 97);
+  EXPECT_EQ(PatienceMs(kC), 0);
+  Loop(500);
+  Receive(kMain, kOtherClient);
+  Send(kMain, kB);
+  Read(kMain, kB);
+  EXPECT_EQ(PatienceMs(kB), 100) << "as the last call on its socket had";
 }
 
 TEST_F(LoopTest, ALaterReplyThatComesAtOnceIsNothingNew) {

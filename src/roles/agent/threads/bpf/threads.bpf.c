@@ -30,11 +30,27 @@ static __always_inline uint64_t AddressOf(struct task_struct* task) {
   return address;
 }
 
+// Whether the thread is one of the JVM's own that wake many times a second. They run no code of the
+// program's, so they keep no timeout and send no answer.
+static __always_inline bool IsHousekeeper(const struct task_struct* task) {
+  static const union {
+    char text[16];
+    uint64_t words[2];
+  } kNames[] = {{"VM Periodic Tas"}, {"G1 Service"}, {"G1 Young RemSet"}, {"Monitor Deflati"}};
+  uint64_t name[2];
+  bpf_core_read(name, sizeof name, &task->comm);
+  bool found = false;
+#pragma unroll
+  for (unsigned i = 0; i < sizeof kNames / sizeof *kNames; ++i)
+    found |= name[0] == kNames[i].words[0] && name[1] == kNames[i].words[1];
+  return found;
+}
+
 static __always_inline int PlaceOf(struct task_struct* task) {
   if (!hints[HintOfProcess(task->group_leader->start_time)]) return kNotFollowed;
   const uint64_t address = AddressOf(task);
   const uint32_t* found = bpf_map_lookup_elem(&followed, &address);
-  if (!found) return kNotFollowed;
+  if (!found || IsHousekeeper(task)) return kNotFollowed;
   const uint32_t place = *found % kFollowedPlaces;
   return places[place].started_ns == task->group_leader->start_time ? place : kNotFollowed;
 }
@@ -291,6 +307,9 @@ SEC("tp_btf/hrtimer_start") int on_timer(const uint64_t* arguments) {
   // A timerfd that repeats is set again by each read.
   event.kind = kTimerIsSet;
   event.object = (uint64_t)timer;
+#ifdef __NR_alarm
+  if (call.number == __NR_alarm) return Report(&event);
+#endif
   const bool sets = call.number == __NR_timerfd_settime || call.number == __NR_timer_settime ||
                     call.number == __NR_setitimer || call.number == __NR_read;
   return sets ? Report(&event) : 0;

@@ -1,0 +1,71 @@
+#include "engine/depends/lateness.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+namespace ripplemap {
+namespace {
+
+constexpr uint64_t kAddedBetweenSummaries = 8;
+constexpr size_t kSamplesForEachBelowFloor = 12;
+// A verdict is wrong at most once in this many tests. Few calls absorb a delay, so that takes more evidence.
+constexpr float kOddsToPass = 10;
+constexpr float kOddsToAbsorb = 100;
+constexpr float kMostMarks = 24;
+
+float MeanOf(std::span<const float> logs) {
+  float sum = 0;
+  for (const float one : logs) sum += std::exp(one);
+  return sum / static_cast<float>(logs.size());
+}
+
+}  // namespace
+
+void Lateness::AddUnheld(Times times) {
+  unheld_[added_++ % kKept] = times;
+  if (added_ % kAddedBetweenSummaries == 0) Summarize();
+}
+
+void Lateness::Summarize() {
+  const size_t count = std::min<uint64_t>(added_, kKept);
+  const auto sorted = [&](float Times::*time) {
+    std::array<float, kKept> values{};
+    std::ranges::transform(std::span(unheld_).first(count), values.begin(), time);
+    std::ranges::sort(std::span(values).first(count));
+    return values;
+  };
+  const auto spread = [count](const auto& values) { return values[3 * count / 4] - values[count / 4]; };
+  const auto after_reply = sorted(&Times::after_reply);
+  floor_ = after_reply[count / kSamplesForEachBelowFloor];
+  median_ = after_reply[count / 2];
+  sharper_ =
+      spread(sorted(&Times::after_call)) < spread(after_reply) ? &Times::after_call : &Times::after_reply;
+}
+
+void Lateness::AddMark(Times times, float held_us) {
+  if (added_ < kAddedBetweenSummaries) return;
+  const std::span unheld = std::span(unheld_).first(std::min<uint64_t>(added_, kKept));
+  const auto quicker = std::ranges::count_if(
+      unheld, [&](const Times& other) { return other.*sharper_ < times.*sharper_ + held_us / 2; });
+  const float vote = 2 * static_cast<float>(quicker) / static_cast<float>(unheld.size()) - 1;
+  for (size_t i = 0; i < kStakes.size(); ++i) {
+    passing_[i] += std::log1p(kStakes[i] * vote);
+    absorbing_[i] += std::log1p(-kStakes[i] * vote);
+  }
+  if (++marks_ > 4 * kMostMarks) Fade();
+}
+
+void Lateness::Fade() {
+  marks_ /= 2;
+  for (float& wealth : passing_) wealth /= 2;
+  for (float& wealth : absorbing_) wealth /= 2;
+}
+
+bool Lateness::Passes() const { return MeanOf(passing_) >= kOddsToPass; }
+
+bool Lateness::Absorbs() const { return MeanOf(absorbing_) >= kOddsToAbsorb; }
+
+bool Lateness::IsUndecided() const { return marks_ < kMostMarks && !Passes() && !Absorbs(); }
+
+}  // namespace ripplemap
