@@ -30,8 +30,7 @@ from sandbox import CGROUPS, START_TIMEOUT_S, enter_sandbox, in_cgroup, run  # n
 
 FOLLOW = Path(os.environ.get("BIN_DIR", HERE.parents[1] / "build/bin")) / "follow_threads"
 APPS = Path("/run/apps")
-# A patient reply is a released one whose process had no timer before the answer. It counts as both.
-UNKNOWN, IGNORED, LINKED, RELEASED, PATIENT = range(5)
+UNKNOWN, IGNORED, LINKED, RELEASED = range(4)
 WARMING_REQUESTS = 150
 
 
@@ -45,7 +44,6 @@ class Row(NamedTuple):
     closed: int
     resumed: int
     answered: int
-    patience: int
 
 
 @dataclass
@@ -61,8 +59,7 @@ class Score:
         return self.witnesses[callee][witness] / max(self.calls[callee], 1)
 
     def false_releases(self) -> int:
-        wrong = PATIENT if self.cell.absorbs else RELEASED
-        return sum(self.witnesses[callee][wrong] for callee in "BCFG" if callee not in self.cell.awaited)
+        return sum(self.witnesses[callee][RELEASED] for callee in "BCFG" if callee not in self.cell.awaited)
 
 
 def score(stem: Path) -> Score:
@@ -78,7 +75,6 @@ def score(stem: Path) -> Score:
         result.calls[callee] += 1
         if row := rows.get(name):
             result.witnesses[callee][row.witness] += 1
-            result.witnesses[callee][PATIENT] += row.witness == RELEASED and row.patience > row.answered
             last = rows.get(row.answer) if inner else row
             if last and row.witness == last.witness == RELEASED and request in truth.answers:
                 first, end = truth.answers[request]
@@ -87,18 +83,18 @@ def score(stem: Path) -> Score:
 
 
 def print_table(out: Path) -> None:
-    print("Percent of calls that were patient/released/linked/ignored. Counts of wrong releases are on the right.")
-    print(f"{'':30}{'calls':>6}", *(f"{name:>14}" for name in ("B", "C", "inner", "F")), " false misplaced")
+    print("Percent of calls that were released/linked/ignored. Counts of wrong releases are on the right.")
+    print(f"{'':30}{'calls':>6}", *(f"{name:>12}" for name in ("B", "C", "inner", "F")), " false misplaced")
     for truth in sorted(out.glob("*.truth")):
         result = score(truth)
         shares = [
-            "/".join(f"{100 * result.share(callee, witness):.0f}" for witness in range(PATIENT, UNKNOWN, -1))
+            "/".join(f"{100 * result.share(callee, witness):.0f}" for witness in (RELEASED, LINKED, IGNORED))
             if result.calls[callee]
             else "-"
             for callee in ("B", "C", "inner", "F")
         ]
         wrong = f"{result.false_releases():6}{result.misplaced:10}"
-        print(f"{truth.stem:30}{result.calls['B']:6}", *(f"{share:>14}" for share in shares), wrong)
+        print(f"{truth.stem:30}{result.calls['B']:6}", *(f"{share:>12}" for share in shares), wrong)
 
 
 async def play(out: Path, name: str, cells: list[Cell], seconds: float) -> None:

@@ -16,7 +16,6 @@ class Cell:
     c_ms: tuple[float, float] = (2, 6)
     awaited: str = "BC"
     closes: bool = False  # each connection carries one request
-    absorbs: bool = False  # its handler does block on B, but a timeout would end that before the answer
 
 
 WAITS = [
@@ -49,13 +48,13 @@ SAME_TURN = [
 
 # The handler blocks on B with a timeout, and then sleeps until well after it.
 SLACK = [
-    Cell("false-optional", "optional", 0, 25, c_ms=(38, 42), awaited="C", absorbs=True),
-    Cell("false-padded", "padded", 0, 25, awaited="", absorbs=True),
+    Cell("false-optional", "optional", 0, 25, c_ms=(38, 42), awaited="C"),
+    Cell("false-padded", "padded", 0, 25, awaited=""),
 ]
 # The same, where the timeout is a task that closes the socket. Its thread mostly sleeps for an earlier request's.
 WATCHDOG = [
-    Cell("false-job", "job", 0, 25, c_ms=(130, 170), awaited="C", absorbs=True),
-    Cell("false-padded", "padded", 0, 25, awaited="", absorbs=True),
+    Cell("false-job", "job", 0, 25, c_ms=(130, 170), awaited="C"),
+    Cell("false-padded", "padded", 0, 25, awaited=""),
 ]
 
 

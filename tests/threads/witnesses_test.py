@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 import lab
-from lab import LINKED, PATIENT, RELEASED, Score
+from lab import LINKED, RELEASED, Score
 
 SECONDS = 3
 
@@ -30,8 +30,7 @@ class WitnessesTest(unittest.TestCase):
             for callee in callees.split():
                 self.assertGreaterEqual(scores[name].share(callee, RELEASED), share, (name, callee))
         for name in false_cells:
-            linked = scores[name].share("B", LINKED) + scores[name].share("B", RELEASED)
-            self.assertGreater(linked, 0.1, f"{name} would fool no link")
+            self.assertGreater(scores[name].share("B", LINKED), 0.1, f"{name} would fool no link")
         for name, score in scores.items():
             # A wrong witness may come by chance. A rule that is fooled gives dozens.
             self.assertLessEqual(score.false_releases(), 2, name)
@@ -40,14 +39,13 @@ class WitnessesTest(unittest.TestCase):
         return scores
 
     def test_python_threads(self) -> None:
-        scores = self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.6, "parallel-5": 0.05}, "timer")
-        self.assertGreaterEqual(scores["nap-20"].share("C", PATIENT), 0.4)
-
-    def test_java_with_a_watchdog(self) -> None:
-        self.check("java-threads", {}, "job padded")
+        self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.4, "parallel-5": 0.05}, "timer")
 
     def test_java_with_a_client_whose_own_threads_read(self) -> None:
         self.check("java-sync", {"light-20": 0.1}, "timer single any")
+
+    def test_java_with_timers_that_no_request_is_seen_to_set(self) -> None:
+        self.check("java-threads", {}, "hidden job padded")
 
     def test_go(self) -> None:
         self.check("go-http", {"light-0": 0.2}, "forget timer compute")

@@ -30,6 +30,7 @@ constexpr double kWrongWitness = 0.01;
 constexpr std::array<Offset, 4> kTimerPeriods = {50'000, 100'000, 1'000'000, 1'000'000};
 // An event loop is alone only if it has been so for as long as any hold.
 constexpr Offset kQuietBefore = 3000;
+constexpr Offset kTimerMargin = 5000;  // as in the agent
 
 // A name is drawn before any coin on its message, so no coin changes these draws.
 bool Happens(double chance, uint32_t name, uint64_t purpose) {
@@ -149,7 +150,8 @@ class Linker {
         trace.witness = Witness::kIgnored;
       } else if (call.on_path) {
         const Offset quiet_from = std::max(last_send, call.replied - kQuietBefore);
-        const bool released = blocks_ || IsAlone(call.answer, quiet_from, next_send);
+        const bool released = (blocks_ || IsAlone(call.answer, quiet_from, next_send)) &&
+                              call.replied + trace.patience > answered + kTimerMargin;
         trace.witness = released ? Witness::kReleased : Witness::kLinked;
       } else if (misleads) {
         trace.witness = Happens(kWrongWitness, call.reply, 4) ? Witness::kReleased : Witness::kLinked;

@@ -51,6 +51,8 @@ class Chains : public testing::Test {
 
   bool Happens(double chance) { return std::bernoulli_distribution(chance)(random_); }
   Offset Between(Offset low, Offset high) { return std::uniform_int_distribution(low, high)(random_); }
+  // As in a busy event loop.
+  Witness SeldomReleased() { return Happens(0.1) ? kReleased : kLinked; }
   Coin Flip() {
     const bool marked = Happens(1.0 / 64);
     marks_ += marked ? 1 : 0;
@@ -106,7 +108,7 @@ class Chains : public testing::Test {
                              .patience = call.patience,
                              .call = call.carrier,
                              .request = request.carrier,
-                             .witness = request.answered < call.replied ? kIgnored : call.witness,
+                             .witness = WitnessOf(call, request.answered),
                              .closed = request.closed});
     }
     return answer;
@@ -212,6 +214,11 @@ class Chains : public testing::Test {
   std::set<ServiceId> sparing_;
 
  private:
+  static Witness WitnessOf(const Call& call, Offset answered) {
+    if (answered < call.replied) return kIgnored;
+    return call.replied + call.patience < answered ? std::min(call.witness, kLinked) : call.witness;
+  }
+
   static Channel& ChannelOf(HostSpan& span, bool inbound, ServiceId service, uint32_t owner) {
     for (Channel& channel : span.channels) {
       if (channel.inbound == inbound && channel.service == service && channel.owner == owner) return channel;
@@ -242,7 +249,7 @@ TEST_F(Chains, ALinkAloneProvesAWaitIfTheAnswerFollowsAtOnce) {
 }
 
 TEST_F(Chains, ALinkBeforeLongWorkIsOnlyTracedAndSoonNeedsNoMoreMarks) {
-  Run([&] { ServeAfter(5000, kLinked); });
+  Run([&] { ServeAfter(5000, SeldomReleased()); });
   EXPECT_FALSE(Depends(kFront, kStore));
   EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore}));
   EXPECT_THAT(Wished(kApp, kFront), IsEmpty());
@@ -250,9 +257,9 @@ TEST_F(Chains, ALinkBeforeLongWorkIsOnlyTracedAndSoonNeedsNoMoreMarks) {
 
 TEST_F(Chains, HoldsRefuteATraceWhoseAnswersComeNoLater) {
   const auto script = [&] {
-    Serve({.answered = 40'000 + Between(0, 500), .calls = {Due(Between(1000, 20'000), kLinked)}});
+    Serve({.answered = 40'000 + Between(0, 500), .calls = {Due(Between(1000, 20'000), SeldomReleased())}});
   };
-  Run(script, 2);
+  Run(script, 3);
   EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore}));
   EXPECT_THAT(Wished(kApp, kFront), ElementsAre(LinkedCalls::Pair(kFront, kStore)));
   Run(script, 12);
@@ -260,7 +267,7 @@ TEST_F(Chains, HoldsRefuteATraceWhoseAnswersComeNoLater) {
 }
 
 TEST_F(Chains, ACallThatAnswersOftenOvertakeIsNotTraced) {
-  Run([&] { ServeAfter(Happens(0.25) ? -800 : 5000, kLinked); });
+  Run([&] { ServeAfter(Happens(0.25) ? -800 : 5000, SeldomReleased()); });
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
 }
 
@@ -273,18 +280,9 @@ TEST_F(Chains, ALongCallAfterAWaitThatATimerMayEndProvesNothing) {
   };
   Run([&] { script(Between(0, 100'000)); }, 200);
   EXPECT_FALSE(Depends(kFront, kStore));
+  EXPECT_THAT(steps_[kFront].Traces(), testing::Not(testing::Contains(Steps::Trace{.origin = kStore})));
   Run([&] { script(kSecond); });
   EXPECT_TRUE(Depends(kFront, kStore));
-}
-
-TEST_F(Chains, WhereTimersAreNearTheAnswerMustComeLater) {
-  Run([&] { Serve({.answered = 20'000 + Between(0, 1000), .calls = {DueBefore(5000)}}); }, 200);
-  EXPECT_FALSE(Depends(kFront, kStore));
-  Run([&] {
-    const Call call = DueBefore(5000, kNames);
-    Serve({.answered = call.replied + 20'000 + Between(0, 1000), .calls = {call}});
-  });
-  EXPECT_TRUE(Depends(kFront, kNames));
 }
 
 TEST_F(Chains, APaddedClientHidesAShorterTimeoutBelowIt) {
@@ -296,13 +294,18 @@ TEST_F(Chains, APaddedClientHidesAShorterTimeoutBelowIt) {
   EXPECT_TRUE(Depends(kFront, kNames));
 }
 
-TEST_F(Chains, AClientThatWorksForAsLongDoesNot) {
-  Run([&] { AskThroughStore(20'000, 40'000, false); });
+TEST_F(Chains, AClientThatAnswersAtOnceDoesNot) {
+  Run([&] { AskThroughStore(1000, 200, false); });
   EXPECT_TRUE(Depends(kFront, kNames));
 }
 
+TEST_F(Chains, AReplyThatNeverReleasesItsRequestIsNotTraced) {
+  Run([&] { ServeAfter(5000, kLinked); });
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
 TEST_F(Chains, AReplyThatIsLinkedOnlyNowAndThenIsNotTraced) {
-  Run([&] { ServeAfter(5000, Happens(0.3) ? kLinked : kUnknown); });
+  Run([&] { ServeAfter(5000, Happens(0.3) ? SeldomReleased() : kUnknown); });
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
 }
 

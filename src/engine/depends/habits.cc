@@ -11,6 +11,7 @@ constexpr double kLeastMargin = 0.15;
 constexpr double kMostLostForEachPrompt = 0.4;
 constexpr float kLeastShareClosed = 0.2;  // of the calls, like the next
 constexpr float kLeastShareLinked = 0.1;
+constexpr float kLeastShareReleased = 0.03;  // of the linked ones
 constexpr float kMostOvertakenForEachLinked = 0.1;
 constexpr float kMostShareInTime = 0.03;  // of the rows
 constexpr float kFewestCalls = 5;
@@ -29,56 +30,58 @@ constexpr float kMostLater = 64;
 
 }  // namespace
 
-void Stakes::AddUnheld(float hold_needed) {
+void CallKind::AddUnheld(HoldsNeeded needed, Witness witness) {
   const float kept = unheld_ < kMostCalls ? 1 : 0.5;
-  unheld_ = kept * unheld_ + 1;
-  for (uint32_t lane = 0; lane < kHoldLengths; ++lane)
-    prompt_[lane] = kept * prompt_[lane] + (hold_needed <= static_cast<float>(HoldOfLane(lane)) ? 1.F : 0.F);
+  const auto add = [kept](bool counts, float& sum) { sum = kept * sum + (counts ? 1.F : 0.F); };
+  add(true, unheld_);
+  add(witness >= Witness::kLinked, linked_);
+  add(witness == Witness::kReleased, released_);
+  for (uint32_t lane = 0; lane < kHoldLengths; ++lane) {
+    const auto hold = static_cast<float>(HoldOfLane(lane));
+    add(needed.at_once <= hold, prompt_[static_cast<size_t>(Sequel::kAtOnce)][lane]);
+    add(needed.released <= hold, prompt_[static_cast<size_t>(Sequel::kReleased)][lane]);
+  }
 }
 
-void Stakes::AddMark(bool looks_unheld) {
+void CallKind::AddMark(bool went_on) {
   if (won_ + lost_ >= kMostMarks) FadeMarks();
-  ++(looks_unheld ? lost_ : won_);
+  ++(went_on ? lost_ : won_);
 }
 
-void Stakes::FadeMarks() {
+void CallKind::FadeMarks() {
   won_ /= 2;
   lost_ /= 2;
+  lateness_.Fade();
 }
 
-double Stakes::PromptShare(uint32_t hold_us) const {
-  return std::min<double>(prompt_[LaneOfHold(hold_us)] / (unheld_ + 1), kMostShare);
+double CallKind::PromptShare(uint32_t hold_us, Sequel sequel) const {
+  return std::min<double>(prompt_[static_cast<size_t>(sequel)][LaneOfHold(hold_us)] / (unheld_ + 1),
+                          kMostShare);
 }
 
-double Stakes::LostShare() const {
+double CallKind::LostShare() const {
   return std::max((lost_ + kPriorMarks * kPriorLostShare) / (won_ + lost_ + kPriorMarks), 1 - kMostShare);
 }
 
-bool Stakes::HasMargin(uint32_t hold_us) const {
-  const double prompt = PromptShare(hold_us);
+bool CallKind::HasMargin(uint32_t hold_us, Sequel sequel) const {
+  const double prompt = PromptShare(hold_us, sequel);
   return LostShare() <= std::min(prompt - kLeastMargin, kMostLostForEachPrompt * prompt);
 }
 
-double Stakes::Score(uint32_t hold_us, bool looks_unheld) const {
-  if (!HasMargin(hold_us)) return 0;
-  return std::log(looks_unheld ? LostShare() / PromptShare(hold_us)
-                               : (1 - LostShare()) / (1 - PromptShare(hold_us)));
+double CallKind::Score(uint32_t hold_us, Sequel sequel, bool looks_unheld) const {
+  if (!HasMargin(hold_us, sequel)) return 0;
+  const double prompt = PromptShare(hold_us, sequel);
+  return std::log(looks_unheld ? LostShare() / prompt : (1 - LostShare()) / (1 - prompt));
 }
 
-double Stakes::Yield(uint32_t hold_us) const {
-  return std::lerp(Score(hold_us, false), Score(hold_us, true), LostShare());
+bool CallKind::IsLinked() const { return linked_ > unheld_ / 2 && lost_ < kLostForEachWon * (won_ + 1); }
+
+bool CallKind::IsEverReleased() const {
+  return released_ >= std::max(kFewestCalls, kLeastShareReleased * linked_);
 }
 
-bool Stakes::MostlyLoses() const { return lost_ >= kLostForEachWon * (won_ + 1); }
-
-bool Stakes::IsUndecided() const {
-  return won_ + lost_ < kMarksToDecide && PromptShare(kLongestHoldUs) > kLeastMargin;
-}
-
-void CallKind::AddUnheld(bool is_linked) {
-  const float kept = unheld < kMostCalls ? 1 : 0.5;
-  unheld = kept * unheld + 1;
-  linked = kept * linked + (is_linked ? 1.F : 0.F);
+bool CallKind::IsUndecided() const {
+  return won_ + lost_ < kMarksToDecide && PromptShare(kLongestHoldUs, Sequel::kReleased) > kLeastMargin;
 }
 
 void Habit::Add(const LinkCounts& more) {
@@ -111,11 +114,7 @@ bool Habit::IsIgnored() const {
 }
 
 void Habit::FadeMarks() {
-  for (auto& [key, kind] : kinds_) {
-    kind.by_lateness.FadeMarks();
-    kind.by_patience.FadeMarks();
-    kind.lateness.Fade();
-  }
+  for (auto& [key, kind] : kinds_) kind.FadeMarks();
 }
 
 }  // namespace ripplemap

@@ -9,6 +9,7 @@
 #include "engine/budget/trial.h"
 #include "engine/catalog/catalog.h"
 #include "engine/depends/lateness.h"
+#include "engine/span/call_trace.h"
 
 namespace ripplemap {
 
@@ -20,54 +21,51 @@ enum class Stage : uint8_t {
   kAnswered,  // the answer had left
 };
 
-// How often shams and marks have looked unheld, by one of the two tests of sequels.h.
-class Stakes {
- public:
-  // `hold_needed` is the shortest hold that the call's sequel was prompt enough for.
-  void AddUnheld(float hold_needed);
-  void AddMark(bool looks_unheld);
-
-  // Whether marks and shams differ so much that no small flaw in the links can win the bet.
-  bool HasMargin(uint32_t hold_us) const;
-  // The log likelihood ratio of a mark, or 0 without a margin.
-  double Score(uint32_t hold_us, bool looks_unheld) const;
-  // The mean score of a mark.
-  double Yield(uint32_t hold_us) const;
-  bool MostlyLoses() const;
-  // Whether more marks may yet give it a margin.
-  bool IsUndecided() const;
-  bool HasLostMarks() const { return lost_ > won_; }
-  // Halves the counts of marks, so that a test which has failed is tried again.
-  void FadeMarks();
-
- private:
-  double PromptShare(uint32_t hold_us) const;
-  double LostShare() const;
-
-  float unheld_ = 0;
-  std::array<float, kHoldLengths> prompt_{};  // of those, for each length of hold
-  float won_ = 0;                             // marks
-  float lost_ = 0;
+// For each of the two tests of sequels.h, the shortest hold that a call's sequel was prompt enough for.
+struct HoldsNeeded {
+  float at_once = 0;
+  float released = 0;  // or at once
 };
+enum class Sequel : uint8_t { kAtOnce, kReleased };
 
 // The calls of a habit that are alike until their replies are due.
-struct CallKind {
+class CallKind {
+ public:
   // The callee whose reply the request had last, or kNoService, and the stage.
   using Key = std::pair<ServiceId, Stage>;
 
-  Stakes by_lateness;
-  Stakes by_patience;
-  Lateness lateness;
-  float unheld = 0;
-  float linked = 0;  // of those
+  void AddUnheld(HoldsNeeded needed, Witness witness);
+  void AddMark(bool went_on);
 
-  void AddUnheld(bool is_linked);
-  bool HasMargin(uint32_t hold_us) const {
-    return by_lateness.HasMargin(hold_us) || by_patience.HasMargin(hold_us);
-  }
+  // Whether marks and shams differ so much that no small flaw in the links can win the bet.
+  bool HasMargin(uint32_t hold_us, Sequel sequel = Sequel::kReleased) const;
+  // The log likelihood ratio of a mark, or 0 without a margin.
+  double Score(uint32_t hold_us, Sequel sequel, bool looks_unheld) const;
   // Whether most of them are linked to their answers, and holds have not shown that to mislead. A reply that
   // nobody waits for is linked only when it happens to be read last.
-  bool IsLinked() const { return linked > unheld / 2 && !by_patience.MostlyLoses(); }
+  bool IsLinked() const;
+  // Even a busy process is now and then seen to be released by a reply that it waits for, and never by
+  // another.
+  bool IsEverReleased() const;
+  // Whether more marks may yet give it a margin.
+  bool IsUndecided() const;
+  bool HasLostMarks() const { return lost_ > won_; }
+  // Halves the counts of marks, so that a kind which has failed is tried again.
+  void FadeMarks();
+
+  Lateness& lateness() { return lateness_; }
+
+ private:
+  double PromptShare(uint32_t hold_us, Sequel sequel) const;
+  double LostShare() const;
+
+  float unheld_ = 0;
+  float linked_ = 0;  // these three are of those
+  float released_ = 0;
+  std::array<std::array<float, kHoldLengths>, 2> prompt_{};  // by sequel and length of hold
+  float won_ = 0;                                            // marks
+  float lost_ = 0;
+  Lateness lateness_;
 };
 
 // Counts of one caller's calls to one callee, while the caller was followed.

@@ -4,15 +4,16 @@
 #include <cmath>
 #include <span>
 
+#include "engine/budget/trial.h"
+
 namespace ripplemap {
 namespace {
 
 constexpr uint64_t kAddedBetweenSummaries = 8;
-constexpr size_t kSamplesForEachBelowFloor = 12;
 // A verdict is wrong at most once in this many tests. Few calls absorb a delay, so that takes more evidence.
 constexpr float kOddsToPass = 10;
 constexpr float kOddsToAbsorb = 100;
-constexpr float kMostMarks = 24;
+constexpr float kMostMarks = 32;
 
 float MeanOf(std::span<const float> logs) {
   float sum = 0;
@@ -37,10 +38,10 @@ void Lateness::Summarize() {
   };
   const auto spread = [count](const auto& values) { return values[3 * count / 4] - values[count / 4]; };
   const auto after_reply = sorted(&Times::after_reply);
-  floor_ = after_reply[count / kSamplesForEachBelowFloor];
   median_ = after_reply[count / 2];
-  sharper_ =
-      spread(sorted(&Times::after_call)) < spread(after_reply) ? &Times::after_call : &Times::after_reply;
+  const float spread_after_call = spread(sorted(&Times::after_call));
+  spread_ = std::min(spread(after_reply), spread_after_call);
+  sharper_ = spread_after_call < spread(after_reply) ? &Times::after_call : &Times::after_reply;
 }
 
 void Lateness::AddMark(Times times, float held_us) {
@@ -53,7 +54,8 @@ void Lateness::AddMark(Times times, float held_us) {
     passing_[i] += std::log1p(kStakes[i] * vote);
     absorbing_[i] += std::log1p(-kStakes[i] * vote);
   }
-  if (++marks_ > 4 * kMostMarks) Fade();
+  ++marks_;
+  absorbs_ = MeanOf(absorbing_) >= (absorbs_ ? 1 : kOddsToAbsorb);
 }
 
 void Lateness::Fade() {
@@ -64,8 +66,9 @@ void Lateness::Fade() {
 
 bool Lateness::Passes() const { return MeanOf(passing_) >= kOddsToPass; }
 
-bool Lateness::Absorbs() const { return MeanOf(absorbing_) >= kOddsToAbsorb; }
-
-bool Lateness::IsUndecided() const { return marks_ < kMostMarks && !Passes() && !Absorbs(); }
+bool Lateness::IsUndecided() const {
+  return marks_ < kMostMarks && spread_ < static_cast<float>(kLongestHoldUs) && !Passes() &&
+         MeanOf(absorbing_) < kOddsToAbsorb;
+}
 
 }  // namespace ripplemap

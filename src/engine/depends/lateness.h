@@ -27,12 +27,11 @@ class Lateness {
   void Fade();
 
   bool Passes() const;
-  bool Absorbs() const;
-  // Whether more marks are worth their cost.
+  bool Absorbs() const { return absorbs_; }
+  // Whether a few more marks may bring a verdict.
   bool IsUndecided() const;
 
-  // Few answers follow their replies sooner than this.
-  float floor() const { return floor_; }
+  // Of the times after the reply.
   float median() const { return median_; }
 
  private:
@@ -44,12 +43,13 @@ class Lateness {
 
   std::array<Times, kKept> unheld_{};
   uint64_t added_ = 0;
-  float floor_ = 0;
   float median_ = 0;
   float Times::*sharper_ = &Times::after_reply;
+  float spread_ = 0;  // between its quartiles
   float marks_ = 0;
   Wealth passing_{};
   Wealth absorbing_{};
+  bool absorbs_ = false;
 };
 
 }  // namespace ripplemap

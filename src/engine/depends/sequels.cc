@@ -16,7 +16,6 @@ constexpr uint64_t kBlurUs = 512;
 constexpr Offset kHastenedUs = 1000 + kErrorUs;
 constexpr uint32_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
 constexpr float kNoHold = INFINITY;
-constexpr float kAtOnceUs = kUsualHoldUs - kHastenedUs;
 // A delay must outlast the answer by this much, so that the steps above get as long a one as any hold.
 constexpr Offset kLeastReachUs = kLongestHoldUs;
 
@@ -55,14 +54,15 @@ bool IsReleased(const LinkedCall& call, std::span<const LinkedCall> calls) {
          std::ranges::none_of(calls, outlasts);
 }
 
-// The shortest hold in which the answer would have left, were it that much sooner.
-float HoldToSeeAnswer(const CallTrace& row, float sooner = 0) {
-  if (row.answered < row.replied) return kNoHold;
-  return static_cast<float>(row.answered - row.replied) - sooner + kHastenedUs;
-}
-
-float HoldToSeeWaking(const CallTrace& row) {
-  return static_cast<float>(row.resumed) - static_cast<float>(row.replied) + kErrorUs;
+// A prompt next call would not do: it may only join an earlier job, and end no later for a late start.
+HoldsNeeded HoldsNeededBy(const LinkedCall& call, std::span<const LinkedCall> calls) {
+  const auto after_reply = [&](Offset at) {
+    return static_cast<float>(at) - static_cast<float>(call.row.replied);
+  };
+  const float rest = after_reply(call.row.answered);
+  const float at_once = rest < 0 ? kNoHold : rest + kHastenedUs;
+  return {at_once,
+          std::min(at_once, IsReleased(call, calls) ? after_reply(call.row.resumed) + kErrorUs : kNoHold)};
 }
 
 bool WentOn(const LinkedCall& call, std::span<const LinkedCall> calls) {
@@ -71,46 +71,28 @@ bool WentOn(const LinkedCall& call, std::span<const LinkedCall> calls) {
     return &other != &call && other.row.called >= DueOf(call) - kErrorUs && other.row.called < row.replied;
   };
   const bool tied =
-      call.linked() || (!call.handed && HoldToSeeAnswer(row) <= static_cast<float>(call.coin.hold_us));
+      call.linked() || (!call.handed && call.needed.at_once <= static_cast<float>(call.coin.hold_us));
   return !tied || call.coin.held_us + kErrorUs < call.coin.hold_us || row.answered < row.replied ||
          row.resumed < row.replied - kErrorUs || std::ranges::any_of(calls, left_in_hold);
 }
 
-// A handed coin may not have delayed the reply, so it can't show that the answer is later.
-LinkedCall::Look ByLateness(const LinkedCall& call, bool released) {
-  const CallTrace& row = call.row;
-  const Lateness& lateness = call.lateness();
-  const float floor = call.handed || lateness.median() <= kAtOnceUs ? 0 : std::max(lateness.floor(), 0.F);
-  const float after_work = released ? std::max(HoldToSeeAnswer(row, floor), HoldToSeeWaking(row)) : kNoHold;
-  return {.hold_needed = std::min(HoldToSeeAnswer(row), after_work),
-          .loses = call.went_on || static_cast<float>(row.answered - row.replied) < floor};
-}
-
-LinkedCall::Look ByPatience(const LinkedCall& call, bool released) {
-  const CallTrace& row = call.row;
-  const bool is_patient = released && row.patience >= row.answered - row.replied + kLeastReachUs;
-  return {.hold_needed = std::min(HoldToSeeAnswer(row), is_patient ? HoldToSeeWaking(row) : kNoHold),
-          .loses = call.went_on};
-}
-
-StepBet BetOn(const Coin& coin, LinkedCall::Look look, const Stakes& stakes) {
-  if (!coin.flipped() || !stakes.HasMargin(coin.hold_us)) return {};
-  const bool looks_unheld = coin.marked ? look.loses : look.hold_needed <= static_cast<float>(coin.hold_us);
-  return {.odds = coin.odds,
-          .level = static_cast<int8_t>(LevelOf(stakes.Score(coin.hold_us, looks_unheld))),
-          .marked = coin.marked};
-}
-
-StepBets BetsOn(const LinkedCall& call, const CallKind& kind) {
-  const bool is_patience_better = kind.by_patience.Yield(kUsualHoldUs) > kind.by_lateness.Yield(kUsualHoldUs);
-  const auto usual_rest = static_cast<Offset>(std::max(kind.lateness.median(), 0.F));
-  return {
-      .by_lateness = BetOn(call.coin, call.by_lateness, kind.by_lateness),
-      .by_patience = BetOn(call.coin, call.by_patience, kind.by_patience),
-      .out_of_reach = BetOn(call.coin, ByPatience(call, false), kind.by_patience),
-      .least_reach = is_patience_better ? usual_rest + usual_rest / 4 + kLeastReachUs : StepBets::kEndless,
-      .patience = call.row.patience,
-      .rest = std::max(call.row.answered - call.row.replied, 0)};
+StepBets BetsOn(const LinkedCall& call) {
+  const CallKind& kind = call.habit->kind(call.kind);
+  const Coin& coin = call.coin;
+  const auto bet = [&](Sequel sequel, float hold_needed) -> StepBet {
+    if (!coin.flipped() || !kind.HasMargin(coin.hold_us, sequel)) return {};
+    const bool looks_unheld = coin.marked ? call.went_on : hold_needed <= static_cast<float>(coin.hold_us);
+    return {.odds = coin.odds,
+            .level = static_cast<int8_t>(LevelOf(kind.Score(coin.hold_us, sequel, looks_unheld))),
+            .marked = coin.marked};
+  };
+  const auto usual_rest = static_cast<Offset>(std::max(call.lateness().median(), 0.F));
+  return {.at_once = bet(Sequel::kAtOnce, call.needed.at_once),
+          .released = bet(Sequel::kReleased, call.needed.released),
+          .out_of_reach = bet(Sequel::kReleased, call.needed.at_once),
+          .least_reach = usual_rest + usual_rest / 4 + kLeastReachUs,
+          .patience = call.row.patience,
+          .rest = std::max(call.row.answered - call.row.replied, 0)};
 }
 
 void Judge(LinkedCall& call, std::span<const LinkedCall> calls) {
@@ -118,24 +100,20 @@ void Judge(LinkedCall& call, std::span<const LinkedCall> calls) {
   // A mark that lost below must not stop its way here, or that loss would go uncounted.
   const bool stops = call.coin.marked && !call.went_on && WentOn(call, calls);
   call.went_on |= stops;
-  const bool released = IsReleased(call, calls);
-  call.by_lateness = ByLateness(call, released);
-  call.by_patience = ByPatience(call, released);
-  const bool prompt = std::min(call.by_lateness.hold_needed, call.by_patience.hold_needed) <= kUsualHoldUs;
+  const bool prompt = call.needed.released <= kUsualHoldUs;
   const bool linked = call.linked() && call.habit->IsLinked() && kind.IsLinked();
-  call.traced = linked && call.habit->IsAwaited();
+  call.traced = linked && call.habit->IsAwaited() && (kind.IsEverReleased() || kind.HasMargin(kUsualHoldUs));
   call.passes = !stops && (prompt || linked) && kind.HasMargin(kUsualHoldUs);
-  const bool may_get_margin = kind.by_lateness.IsUndecided() || kind.by_patience.IsUndecided();
-  call.wants_marks = (!call.went_on && prompt && !call.passes && may_get_margin) ||
-                     (call.traced && PassingOf(call) == Passing::kUnknown && kind.lateness.IsUndecided());
-  call.bets = BetsOn(call, kind);
+  call.wants_marks = (!call.went_on && prompt && !call.passes && kind.IsUndecided()) ||
+                     (call.traced && PassingOf(call) == Passing::kUnknown && call.lateness().IsUndecided());
+  call.bets = BetsOn(call);
 }
 
 Obstacle ObstacleOf(const LinkedCall& call, std::span<const LinkedCall> calls) {
   if (call.passes) return Obstacle::kNone;
   if (call.row.answered < call.row.replied || call.row.witness == Witness::kIgnored)
     return Obstacle::kAnsweredFirst;
-  if (call.by_patience.hold_needed <= kUsualHoldUs && call.habit->kind(call.kind).by_patience.HasLostMarks())
+  if (call.needed.released <= kUsualHoldUs && call.habit->kind(call.kind).HasLostMarks())
     return Obstacle::kWentOn;
   Obstacle obstacle = Obstacle::kLongWork;
   for (const LinkedCall& other : calls) {
@@ -151,8 +129,8 @@ Obstacle ObstacleOf(const LinkedCall& call, std::span<const LinkedCall> calls) {
 }  // namespace
 
 StepBet StepBets::For(Offset reach) const {
-  if (least_reach == kEndless || reach < least_reach) return by_lateness;
-  return reach >= rest + kLeastReachUs ? by_patience : out_of_reach;
+  if (reach < least_reach) return at_once;
+  return reach >= rest + kLeastReachUs ? released : out_of_reach;
 }
 
 Offset StepBets::ReachAfter(Offset reach) const { return std::max(std::min(reach, patience), rest) - rest; }
@@ -160,6 +138,7 @@ Offset StepBets::ReachAfter(Offset reach) const { return std::max(std::min(reach
 void JudgeRequest(std::span<LinkedCall> calls) {
   for (LinkedCall& call : calls) {
     call.kind = KindOf(call, calls);
+    call.needed = HoldsNeededBy(call, calls);
     Judge(call, calls);
     call.obstacle = ObstacleOf(call, calls);
   }
@@ -170,7 +149,7 @@ HandedCoin CoinOfAnswer(std::span<const LinkedCall> calls) {
   for (size_t i = calls.size(); i-- > 0;) {
     const LinkedCall& call = calls[i];
     const CallKind& kind = call.habit->kind(call.kind);
-    if (call.kind.second == Stage::kAlone && kind.HasMargin(kUsualHoldUs) && !kind.lateness.Absorbs())
+    if (call.kind.second == Stage::kAlone && kind.HasMargin(kUsualHoldUs) && !call.lateness().Absorbs())
       return {.coin = call.coin, .went_on = call.went_on};
     if (call.linked()) break;
   }
@@ -179,7 +158,7 @@ HandedCoin CoinOfAnswer(std::span<const LinkedCall> calls) {
 
 Passing PassingOf(const LinkedCall& call) {
   if (call.lateness().Absorbs()) return Passing::kNone;
-  const bool at_once = HoldToSeeAnswer(call.row) <= kUsualHoldUs;
+  const bool at_once = call.needed.at_once <= kUsualHoldUs;
   return at_once || call.lateness().Passes() ? Passing::kAll : Passing::kUnknown;
 }
 
@@ -191,14 +170,11 @@ void Learn(const LinkedCall& call) {
   const Lateness::Times times = {rest,
                                  call.handed ? rest : static_cast<float>(row.answered - row.called) - held};
   if (call.coin.marked) {
-    kind.by_lateness.AddMark(call.by_lateness.loses);
-    kind.by_patience.AddMark(call.by_patience.loses);
-    kind.lateness.AddMark(times, held);
+    kind.AddMark(call.went_on);
+    kind.lateness().AddMark(times, held);
   } else {
-    kind.by_lateness.AddUnheld(call.by_lateness.hold_needed);
-    kind.by_patience.AddUnheld(call.by_patience.hold_needed);
-    kind.lateness.AddUnheld(times);
-    kind.AddUnheld(call.linked());
+    kind.AddUnheld(call.needed, row.witness);
+    kind.lateness().AddUnheld(times);
   }
 }
 

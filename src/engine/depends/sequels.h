@@ -1,15 +1,15 @@
 // Judges what followed each reply that one request got, and bets on the replies' coins.
 //
-// A wait needs two things: a later reply must make the answer later, and not by accident, as when the answer
-// only queues behind the work on that reply. An answer that follows at once shows both. After longer work the
-// kernel's witness rules out the accident, and one of two tests must show the lateness:
+// A sham looks unheld if its sequel is prompt, in either of two ways:
 //
-// - By lateness. A sham looks unheld only if its answer is among the quickest of its kind, and so does any
-//   mark whose answer is as quick. This rests on the coin.
-// - By patience. A sham looks unheld only if no timer of the process, nor of any process below it on the way,
-//   could have ended the wait until after the answer. Then a reply could have come later than the answer did.
+// - At once. The answer follows so soon that a mark's must leave later, or else during its hold.
+// - Released. The kernel saw that nothing but this reply could have let the request go on, and that no timer
+// of
+//   the process was due until after the answer. A sleep or a later call may absorb a short delay, but the
+//   reply could have come later than the answer did. In a chain, the timers of the steps below must allow
+//   that too.
 //
-// A mark also looks unheld if the request went on during the hold, or if nothing ties the answer to the
+// A mark looks unheld if the request went on during the hold, or if nothing ties the answer to the held
 // reply.
 //
 // Invariant: if the answer doesn't wait for the reply, then a trial that looks unheld as a sham does so as a
@@ -36,12 +36,12 @@ struct StepBet {
 struct StepBets {
   static constexpr Offset kEndless = INT32_MAX;
 
-  StepBet by_lateness;
-  StepBet by_patience;
-  StepBet out_of_reach;           // in its place, if the way's reach is too short for this request
-  Offset least_reach = kEndless;  // with which the test by patience is the better one. No coin changes it
-  Offset patience = 0;            // as in CallTrace
-  Offset rest = 0;                // from the reply to the answer
+  StepBet at_once;
+  StepBet released;
+  StepBet out_of_reach;    // in its place, if the way's reach is too short for this request
+  Offset least_reach = 0;  // for most requests of its kind. It chooses the test, so no coin may change it
+  Offset patience = 0;     // as in CallTrace
+  Offset rest = 0;         // from the reply to the answer
 
   StepBet For(Offset reach) const;
   Offset ReachAfter(Offset reach) const;
@@ -64,24 +64,17 @@ struct LinkedCall {
   // The coin is from the last call behind that reply instead, and `went_on` begins as in HandedCoin.
   bool handed = false;
 
-  // How it looks to one of the tests.
-  struct Look {
-    float hold_needed = 0;  // the shortest that its sequel is prompt enough for
-    bool loses = false;     // if it is a mark
-  };
-
   // JudgeRequest() sets the rest.
   CallKind::Key kind;
-  Look by_lateness;
-  Look by_patience;
+  HoldsNeeded needed;
   bool went_on = false;      // of a mark
-  bool traced = false;       // it is linked, as such calls usually are, and few are overtaken
+  bool traced = false;       // it is linked, as such calls usually are, and those links are borne out
   bool passes = false;       // it is prompt or linked, holds can test its kind, and its own hold didn't fail
   bool wants_marks = false;  // more marks may give its kind a margin, or show whether that absorbs delays
   StepBets bets;
   Obstacle obstacle = Obstacle::kNone;  // why it doesn't pass. It is only for operators
 
-  const Lateness& lateness() const { return habit->kind(kind).lateness; }
+  const Lateness& lateness() const { return habit->kind(kind).lateness(); }
   bool linked() const { return row.witness >= Witness::kLinked; }
 };
 

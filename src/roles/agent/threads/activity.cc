@@ -151,13 +151,8 @@ void Activity::GoToSleep(const ThreadEvent& event) {
     thread.sole = {};
     thread.roused = 0;
   }
-  if (sleep.deadline != kNever && std::abs(sleep.deadline - thread.timer.deadline) > kRounding) {
+  if (sleep.deadline != kNever && std::abs(sleep.deadline - thread.timer.deadline) > kRounding)
     thread.timer = {sleep.deadline, thread.input};
-    Request* request = RequestOf(thread.input);
-    if (request != nullptr && !thread.handles && !sleep.PollsLock() &&
-        (request->watchdog < event.time || sleep.deadline < request->watchdog))
-      request->watchdog = sleep.deadline;
-  }
   const bool is_handler = IsOpen(thread.handles.get());
   if (is_handler && !sleep.PollsLock()) thread.handles->readers_deadline = sleep.deadline;
   Keep(thread, is_handler ? kNever : sleep.deadline);

@@ -14,10 +14,10 @@
 //   Each of them either slept inside this request's job, or acted within kBriefRun. No timer of theirs was
 //   near, and nothing else worked for the request meanwhile.
 // - In program order. The sender read the request, made the call, slept on the call's socket alone, and has
-//   never left its job. Others may then work for the request too, unless it has had them set a timer.
+//   never left its job. Others may then work for the request too.
 //
-// A timeout may end the wait for a reply, and any thread may keep it. Whichever does must sleep with a
-// deadline that is no later. So each reply is given the first deadline of the whole process.
+// A timer may end the wait for a reply, or send the answer, and any thread may keep it. That must sleep with
+// a deadline that is no later. So each reply is given the first deadline of the whole process.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -36,8 +36,8 @@ struct Call {
   Step step;
   uint64_t sender = 0;
   Nanos sent = 0;
-  Nanos patience = 0;  // the timeout with which a caller last slept on this socket alone for its own reply
-  Nanos untimed = 0;   // how long after an earlier call on this socket the process's first timer was due
+  bool blocks = false;  // the last caller that had to wait on this socket slept on it alone
+  Nanos untimed = 0;    // how long after an earlier call on this socket the process's first timer was due
 };
 
 // Each method takes the event that it is about. Events must come in order, with none missing.

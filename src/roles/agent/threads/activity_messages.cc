@@ -66,12 +66,12 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
   const bool woke = Coincide(roused, input->arrived) && sleep.began < input->arrived;
   const bool is_own = call != nullptr && call->sender == ActorOf(read) && !actor.HandlesAnother(input);
   // A reply can come before its caller sleeps. The socket's earlier calls tell whether it would have.
-  bool blocked = is_own && call->patience != 0 && actor.last_sent == call->sent &&
-                 call->sent <= input->arrived && read.time - input->arrived < kBriefRun;
+  bool blocked = is_own && call->blocks && actor.last_sent == call->sent && call->sent <= input->arrived &&
+                 read.time - input->arrived < kBriefRun;
   if (woke) {
     const bool on_socket = sleep.socket == read.object;
     blocked = is_own && sleep.inside && on_socket;
-    if (is_own) call->patience = blocked ? sleep.deadline - sleep.began : 0;
+    if (is_own) call->blocks = blocked;
     thread.TakeUp(input, SoleAfter(sleep, roused, blocked || (is_own && sleep.inside && sleep.IsPoll())));
   } else if (thread.input != input) {
     thread.TakeUp(input);
@@ -81,15 +81,11 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
     return woke;
   }
 
-  const Nanos watchdog = input->request->watchdog > input->arrived ? input->request->watchdog : kNever;
   if (read.goroutine != 0) {
-    // Go has no read that doesn't block. Its deadline is among the process's timers, and can't be told.
+    // Go has no read that doesn't block.
     const bool found_empty = std::exchange(static_cast<Goroutine&>(actor).awaited, 0) == read.object;
     blocked = is_own && (found_empty || actor.last_sent == call->sent);
     actor.input = input;
-    input->deadline = watchdog;
-  } else if (blocked) {
-    input->deadline = std::min(watchdog - call->sent, call->patience) + call->sent;
   }
   input->first_timer = FirstTimerFor(*input, thread, *call);
   input->held_reader |= blocked && call->sender == input->request->reader;
@@ -124,8 +120,7 @@ Ground Activity::GroundOf(const Thread& thread, const Actor& actor, Nanos now) c
   if (input == nullptr || !input->request) return Ground::kNone;
   if (burst_.input == thread.input && IsAlone(now + kTimerMargin)) return Ground::kFirm;
   if (now < thread.sole.until && !HasRival(*input)) return thread.sole.ground;
-  const bool in_order = input->blocked_reader && actor.handles == input->request;
-  return in_order && now + kTimerMargin < input->deadline ? Ground::kJob : Ground::kNone;
+  return input->blocked_reader && actor.handles == input->request ? Ground::kJob : Ground::kNone;
 }
 
 Step Activity::Send(const ThreadEvent& send) {

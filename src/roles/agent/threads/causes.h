@@ -54,7 +54,6 @@ struct Request {
   };
   std::array<Stir, 2> stirs;
   Nanos readers_deadline = kNever;  // of its reader's last sleep, but for a lock
-  Nanos watchdog = kNever;          // the next deadline that it has had another thread than its reader take
 
   // Whether its handler has left the job if it waits for that socket. It may read a body before its calls.
   bool EndsByReading(uint64_t awaited) const { return has_calls && awaited == socket; }
@@ -82,7 +81,6 @@ struct Input {
   Nanos arrived = 0;                 // of the latest piece
   bool blocked_reader = false;       // the request's reader made the call, and slept on its socket alone
 
-  Nanos deadline = 0;        // of that sleep, or of the request's watchdog
   Nanos first_timer = 0;     // had it not come, no timer of the process could have ended the wait before then
   bool held_reader = false;  // the request's reader waited for it, and so could take no other request
   bool overlapped = false;  // other requests' calls were open on its socket, and may have been answered first

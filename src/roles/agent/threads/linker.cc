@@ -70,9 +70,8 @@ Witness WitnessOf(const Input& reply, Nanos read) {
   }
   if (reply.overlapped && reply.strayed) return Witness::kUnknown;
   const bool in_order = reply.blocked_reader && request.in_program_order;
-  Ground ground = reply.ground;
-  if (in_order && reply.linked && request.answered + kTimerMargin < reply.deadline)
-    ground = std::max(ground, Ground::kJob);
+  Ground ground = in_order && reply.linked ? std::max(reply.ground, Ground::kJob) : reply.ground;
+  if (reply.first_timer - kTimerMargin <= request.answered) ground = Ground::kNone;
   if (ground == Ground::kFirm || (ground == Ground::kJob && *request.taken_over < read - kDistrust))
     return Witness::kReleased;
   return reply.linked || in_order ? Witness::kLinked : Witness::kUnknown;
@@ -280,7 +279,7 @@ void Linker::BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived) 
     socket.replied = std::move(socket.calls.front());
     socket.calls.erase(socket.calls.begin());
   }
-  socket.replied.patience = earlier.patience;
+  socket.replied.blocks = earlier.blocks;
   socket.replied.untimed = earlier.untimed;
   socket.pieces = 0;
   const Step& step = socket.replied.step;
