@@ -39,7 +39,10 @@ class WitnessesTest(unittest.TestCase):
         return scores
 
     def test_python_threads(self) -> None:
-        self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.4, "parallel-5": 0.05}, "timer")
+        scores = self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.4, "parallel-5": 0.05}, "timer", "B")
+        # The service has a timer every 100 ms, which is due before half of these answers.
+        for name, share in {"busy-5": 0.3, "nap-20": 0.4, "parallel-5": 0.05}.items():
+            self.assertGreaterEqual(scores[name].share("C", RELEASED), share, name)
 
     def test_java_with_a_client_whose_own_threads_read(self) -> None:
         self.check("java-sync", {"light-20": 0.1}, "timer single any")

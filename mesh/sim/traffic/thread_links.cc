@@ -26,8 +26,8 @@ constexpr std::array<Rates, kRuntimeNames.size()> kRates = {
     {{0.99, 0.001, 0.97}, {0.99, 0.002, 0.98}, {0.85, 0.03, 0.75}, {0, 0, 0}}};
 // A guess: the share of misleading links whose witness is wrong as well.
 constexpr double kWrongWitness = 0.01;
-// A process has a timer with one of these periods, as the JVM, many Go programs and most others do.
-constexpr std::array<Offset, 4> kTimerPeriods = {50'000, 100'000, 1'000'000, 1'000'000};
+// Fitted too: a process has a timer with one of these periods.
+constexpr std::array<Offset, 2> kTimerPeriods = {250'000, 1'000'000};
 // An event loop is alone only if it has been so for as long as any hold.
 constexpr Offset kQuietBefore = 3000;
 constexpr Offset kTimerMargin = 5000;  // as in the agent

@@ -115,7 +115,7 @@ class Judge {
     for (const ServiceId id : spread.reached()) {
       if (!from_[id]) continue;
       // Even where no delay passed, a later request may wait for the call.
-      Add(spread.BasisOf(id) >= query::Basis::kPossible || !proved[id], [&] {
+      Add(spread.BasisOf(id) >= query::Basis::kTraced || !proved[id], [&] {
         pb::BlastRadius::Hit hit;
         spread.Describe(id, hit);
         Breach breach = MakeBreach(hit.service(), *hit.path().rbegin(), hit.basis());

@@ -197,8 +197,9 @@ class Writer {
       return;
     }
     CountBasis(spread_.BasisOf(id), sums.group);
-    const bool waits = spread_.BasisOf(id) != Basis::kPossible;
-    (waits ? sums.sure : sums.possible).Add(HitPerSecond(id), amounts_[id].RangePerSecond(graph_, id, waits));
+    const Basis basis = spread_.BasisOf(id);
+    (basis != Basis::kPossible ? sums.sure : sums.possible)
+        .Add(HitPerSecond(id), amounts_[id].RangePerSecond(graph_, id, basis < Basis::kTraced));
   }
 
   const Graph& graph_;

@@ -63,6 +63,17 @@ TEST(Depends, ATraceGivesAnInferredRowForItsOwnPairAlone) {
   EXPECT_THAT(ExplainPair(GraphOf(map), "web", "store", {}).verdict(), HasSubstr("A wait is traced"));
 }
 
+TEST(Depends, ATraceIsNoStepOfAnInference) {
+  pb::Map map;
+  AddEdge(map, "web", "orders", "depends");
+  AddEdge(map, "orders", "store");
+  AddTrace(map, "orders", "store");
+  const pb::BlastRadius radius = FindBlastRadius(GraphOf(map), "store");
+  EXPECT_EQ(radius.affected(0).dependence() + " " + radius.affected(0).basis(), "calls inferred");
+  EXPECT_EQ(radius.affected(1).basis(), "possible");
+  EXPECT_EQ(radius.waits_count(), 0);
+}
+
 TEST(Depends, NoDelayPassesACallWhoseRepliesAreIgnored) {
   pb::Map map;
   AddEdge(map, "web", "orders");

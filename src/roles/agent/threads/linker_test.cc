@@ -561,7 +561,10 @@ TEST_F(LinkerTest, AGoroutineKeepsItsRequestOnAnyThread) {
   BeginInLoop();
   Send(kMain, kB);
   Use(kMain, kSocketIsEmpty, kB);
+  Loop();
+  Idle(kHelper);
   Pass(3);
+  Wake(kHelper, 999);
   Read(kHelper, kB);
   Pass(10);
   Wake(kWorker, kHelper);
