@@ -37,10 +37,15 @@ HostSpan Followed(std::string_view steps, std::string_view runtime, double rate 
   return Record(mesh, network, 1)[1].last;
 }
 
+// Among the rows whose processes had no timer near the answer.
 double ShareOf(Witness witness, const HostSpan& span) {
-  EXPECT_GT(span.traces.size(), 10);
-  return static_cast<double>(std::ranges::count(span.traces, witness, &CallTrace::witness)) /
-         static_cast<double>(span.traces.size());
+  std::vector<CallTrace> rows = span.traces;
+  std::erase_if(rows, [](const CallTrace& row) {
+    return row.answered != CallTrace::kNever && row.replied + row.patience <= row.answered + 5000;
+  });
+  EXPECT_GT(rows.size(), 10);
+  return static_cast<double>(std::ranges::count(rows, witness, &CallTrace::witness)) /
+         static_cast<double>(rows.size());
 }
 
 TEST(ThreadLinks, RowsHaveTheNamesAndTimesOfTheRecordedMessages) {

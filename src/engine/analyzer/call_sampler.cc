@@ -127,7 +127,7 @@ void FindCriticalPath(std::vector<Call>& calls) {
       if (call.reply.service != last->reply.service)
         call.passed = std::max(1 - static_cast<float>(last->end - call.end) / kShortDelayUs, 0.F);
     } else if (call.witness >= Witness::kLinked) {
-      call.passed = call.passing == Passing::kNone ? 0 : 1;
+      call.passed = 1;
       call.critical = true;
       last = &call;
     }

@@ -63,8 +63,6 @@ TEST_F(Sampling, OnlyHoldsShowWhetherAReleasedCallPassesADelayOn) {
   Call(kStore, 100, 2000, Witness::kReleased);
   passing_ = Passing::kUnknown;
   EXPECT_EQ(Sample().calls(0).ShortDebugString(), "callee: 2 made: 1 possible: 1 likely: 1 most: 1");
-  passing_ = Passing::kNone;
-  EXPECT_EQ(Sample().calls(0).ShortDebugString(), "callee: 2 made: 1 possible: 1 most: 1");
 }
 
 TEST_F(Sampling, ARequestThatASidecarPassesOnCountsOnce) {

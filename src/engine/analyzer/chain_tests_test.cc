@@ -266,6 +266,14 @@ TEST_F(Chains, HoldsRefuteATraceWhoseAnswersComeNoLater) {
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
 }
 
+TEST_F(Chains, APaddedAnswerDependsOnACallWithNoTimeoutButPassesNoShortDelay) {
+  Run([&] { Serve({.answered = 40'000 + Between(0, 500), .calls = {Due(1000, kReleased)}}); });
+  EXPECT_TRUE(Depends(kFront, kStore));
+  EXPECT_LT(steps_[kFront].PassingShare(kStore), 0.01);
+  Run([&] { ServeAfter(40'000 + Between(0, 500), kReleased); }, 200);
+  EXPECT_GT(steps_[kFront].PassingShare(kStore), 0.99);
+}
+
 TEST_F(Chains, ACallThatAnswersOftenOvertakeIsNotTraced) {
   Run([&] { ServeAfter(Happens(0.25) ? -800 : 5000, SeldomReleased()); });
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());

@@ -17,7 +17,7 @@ constexpr Micros kHalfLifeOfCounts = kHour;
 // Real runtimes' links join up to one call in 20 to the wrong request.
 constexpr float kLeastShareTraced = 0.08;  // of the calls at the top step
 constexpr float kFewestTraced = 10;
-constexpr float kMemoryOfWay = 0.95;
+constexpr float kMemoryOfWay = 0.99;
 constexpr float kFewestIgnored = 50;
 constexpr float kLeastShareIgnored = 0.95;  // a call with no row may be a slow request's, which waits
 constexpr float kMostShareLinked = 0.01;
@@ -53,6 +53,9 @@ void Steps::Add(const pb::Evidence& evidence, SpanId span) {
   origin.ignored += static_cast<float>(links.ignored());
   for (int i = 1; i < std::min<int>(links.hindered_size(), kObstaclesOfCall); ++i)
     origin.hindered[i] += static_cast<float>(links.hindered(i));
+  if (const float ways = static_cast<float>(links.linked()) + static_cast<float>(links.refuted()); ways > 0)
+    origin.passing =
+        std::lerp(static_cast<float>(links.linked()) / ways, origin.passing, std::pow(kMemoryOfWay, ways));
   if (origin.settled) return;
   Through through;
   for (const pb::Evidence::Step& step : evidence.steps()) through.push_back(step.service());
@@ -64,9 +67,6 @@ void Steps::Add(const pb::Evidence& evidence, SpanId span) {
   chain.steps[0].Add(evidence.tally(), span);
   for (int i = 0; i < evidence.steps_size(); ++i) chain.steps[i + 1].Add(evidence.steps(i).tally(), span);
   chain.linked += static_cast<float>(links.linked());
-  if (const float ways = static_cast<float>(links.linked()) + static_cast<float>(links.refuted()); ways > 0)
-    chain.upheld =
-        std::lerp(static_cast<float>(links.linked()) / ways, chain.upheld, std::pow(kMemoryOfWay, ways));
   chain.prompt += links.prompt();
   opened_ += chain.HasBets() && !had_bets ? 1 : 0;
 }
@@ -146,7 +146,7 @@ std::optional<Steps::Trace> Steps::TraceOf(ServiceId id, const Origin& origin) c
     linked += chain.linked;
     const float calls = Find(through.empty() ? id : through.back()).calls;
     if (chain.linked >= std::max(kFewestTraced, kLeastShareTraced * calls) &&
-        chain.upheld >= kLeastShareTraced && chain.Weakest().statistic >= kLostAt)
+        origin.passing >= kLeastShareTraced && chain.Weakest().statistic >= kLostAt)
       return Trace{.origin = id, .through = through};
   }
   if (origin.ignored < std::max(kFewestIgnored, kLeastShareIgnored * origin.calls) ||

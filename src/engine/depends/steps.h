@@ -90,6 +90,8 @@ class Steps {
   void AddNeeds(const Market& market, Needs& needs) const;
   // Of the origins that are not settled, in rising order.
   std::vector<Progress> OpenTests(const Market& market) const;
+  // Of the latest linked ways from there, the share on which no step is known to absorb a short delay.
+  float PassingShare(ServiceId origin) const { return Find(origin).passing; }
   // What the links show of the origins that are not settled, in rising order.
   std::vector<Trace> Traces() const;
 
@@ -119,7 +121,6 @@ class Steps {
     std::vector<Step> steps;  // from the bottom
     Micros began = 0;
     float linked = 0;  // as in pb::Evidence::Links. It fades
-    float upheld = 1;  // of its latest linked ways, the share that holds have not refuted
     uint64_t prompt = 0;
 
     const Step& Weakest() const;
@@ -132,7 +133,7 @@ class Steps {
     bool IsLost(double threshold, Micros now) const;
     bool IsStalled(const Step& step, double threshold, Micros now) const;
     double SecondsLeft(const Step& step, double threshold, Micros now, bool asked) const;
-    void serialize(auto& archive) { archive(steps, began, linked, upheld, prompt); }
+    void serialize(auto& archive) { archive(steps, began, linked, prompt); }
   };
   struct Origin {
     std::map<Through, Chain> chains;
@@ -141,10 +142,11 @@ class Steps {
     // Of the direct calls to it. They fade.
     float calls = 0;
     float ignored = 0;
+    float passing = 1;  // as in PassingShare()
     std::array<float, kObstaclesOfCall> hindered{};
 
     Obstacle MainObstacle() const;
-    void serialize(auto& archive) { archive(chains, settled, found, calls, ignored, hindered); }
+    void serialize(auto& archive) { archive(chains, settled, found, calls, ignored, passing, hindered); }
   };
 
   static void AddNeedsOf(ServiceId origin, const Through& through, const Chain& chain, const Market& market,

@@ -63,6 +63,14 @@ void SetGain(const Gain& gain, pb::Edge& edge) {
   *edge.mutable_gain_since() = gain.since();
 }
 
+// The samples take every call on a request's critical path to pass a delay on, and holds may have shown
+// otherwise.
+Gain GainOn(ServiceId dependency, const GainFlow& gains, const Dependent& dependent) {
+  Gain gain = gains.On(dependency);
+  gain.set_estimate(std::max(gain.estimate() * dependent.steps().PassingShare(dependency), gain.low()));
+  return gain;
+}
+
 // Whether only flow records come from the service's hosts.
 bool HasNoAnswers(ServiceId id, const Dependencies::Sources& sources) {
   const std::span<const HostId> hosts = sources.catalog.HostsOf(id);
@@ -183,7 +191,7 @@ void Dependencies::ReviewService(ServiceId id, Service& service, const Sources& 
   for (const ServiceId to : edges) {
     const ClaimKey key = ClaimOf(id, ClaimKind::kDepends, to);
     if (std::ranges::count(findings.proved, to) > 0) {
-      Publish(key, gains.On(to), sources, records);
+      Publish(key, GainOn(to, gains, service.dependent), sources, records);
     } else if (claims_.Published(key) == nullptr) {
       // Tests are saved less often than claims, so after a restart one can outlive its edge.
       service.dependent.Forget(to);
@@ -198,7 +206,7 @@ void Dependencies::FollowGain(ClaimKey key, const GainFlow& gains, const Sources
   Dependent& dependent = services_.at(FromOf(key)).dependent;
   Dependent::Study& study = dependent.studies().at(ToOf(key));
   const pb::Edge& edge = claims_.Published(key)->edge();
-  const Gain gain = gains.On(ToOf(key));
+  const Gain gain = GainOn(ToOf(key), gains, dependent);
   study.highest_gain = std::max({study.highest_gain, edge.gain(), edge.gain_low()});
   const bool is_narrower = gain.has_high() && (!edge.has_gain_high() || gain.high() < edge.gain_high());
   const bool is_older = InstantOf(edge.gain_since()) < calls_.since() - kSecond;
