@@ -5,6 +5,7 @@ namespace ripplemap {
 void AddBlastRadiusCommand(CLI::App& app);
 void AddCriticalCommand(CLI::App& app);
 void AddDependenciesCommand(CLI::App& app);
+void AddMoveCommand(CLI::App& app);
 void AddOutsideCommand(CLI::App& app);
 void AddWhyCommand(CLI::App& app);
 void AddTestCommand(CLI::App& app);
@@ -42,6 +43,7 @@ int main(int argc, char** argv) {
   ripplemap::AddCriticalCommand(app);
   ripplemap::AddBlastRadiusCommand(app);
   ripplemap::AddDependenciesCommand(app);
+  ripplemap::AddMoveCommand(app);
   ripplemap::AddOutsideCommand(app);
   ripplemap::AddWhyCommand(app);
   ripplemap::AddTestCommand(app);

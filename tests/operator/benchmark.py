@@ -93,6 +93,8 @@ def time_queries(connection: http.client.HTTPConnection, token: str, newest: int
         "blast-radius?name={site}",
         "blast-radius?name={misspelt}",
         "dependencies?name={service}",
+        "move?name={service}&rtt=20ms",
+        "move?name={popular}&rtt=20ms",
         "outside",
         "why?from={service}&to={popular}",
         f"diff?since={newest - 1}",

@@ -76,7 +76,7 @@ def compare_cause_with_the_page(estate: Estate) -> None:
 
         def agree() -> bool:
             page.open("/cause?service=orders")
-            lines = [line.text for line in page.find_all(".heading h1, .heading p:not(.kind)")]
+            lines = [line.text for line in page.find_all(".headline")]
             causes, evidence = (
                 [[cell.text for cell in row.find_elements("css selector", "td")] for row in rows]
                 for rows in (body.find_elements("css selector", "tr") for body in page.find_all("tbody"))
@@ -85,7 +85,7 @@ def compare_cause_with_the_page(estate: Estate) -> None:
             rows = list(csv.DictReader(estate.cluster.command("cause", "orders", "--format=csv").splitlines()))
             return (
                 said.startswith("\n".join(lines) + "\n\n")
-                and page.find(".unknowns p").text in said
+                and page.find(".unknowns summary").text in said
                 and [[row[0], row[1], row[3]] for row in causes]
                 == [[row["cause"], row["change"], row["affected"]] for row in rows if row["since"]]
                 and evidence

@@ -6,6 +6,7 @@
 #include "questions/monitor/cause.h"
 #include "questions/monitor/edge_metrics.h"
 #include "questions/monitor/health.h"
+#include "questions/monitor/move.h"
 #include "questions/monitor/rule_check.h"
 #include "questions/perimeter/question.h"
 #include "questions/perimeter/suggest.h"
@@ -191,6 +192,16 @@ class RouteTable {
           if (in.Number("version", kNewestVersion) == kNewestVersion)
             query::AddTimes(graph, control, limit, answer);
           return JsonOrCsv(in, std::move(answer));
+        });
+    Ask("move", "What each entry point loses if some services move away, and what should move with them.",
+        {Required("name", "A service that moves, or a label, host or site that stands for whole services.",
+                  kList),
+         Required("rtt", "What a round trip between them and the rest gains, such as 20ms."), kRows, kFormat},
+        pb::Move::descriptor(), [&control = control_](const Arguments& in, const Graph& graph) {
+          Control* cluster = in.Number("version", kNewestVersion) == kNewestVersion ? &control : nullptr;
+          return JsonOrCsv(
+              in, monitor::PlanMove(cluster, graph,
+                                    {in.List("name"), in.Text("rtt"), in.Number("limit", kDefaultRows)}));
         });
     Ask("outside", "The servers outside the catalog, in groups, with their callers.", {kRows, kFormat},
         pb::OutsideServers::descriptor(), [lookup = lookup_](const Arguments& in, const Graph& graph) {

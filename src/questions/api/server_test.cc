@@ -281,6 +281,7 @@ TEST(Questions, ThoseThatWalkTheMapEndOnceTheirClientHasLeft) {
   const Questions questions(maps, /*live=*/false, "");
   const std::map<std::string, Query> all = {{"blast-radius", {{"name", "ledger"}}},
                                             {"dependencies", {{"name", "web"}}},
+                                            {"move", {{"name", "ledger"}, {"rtt", "20ms"}}},
                                             {"why", {{"from", "web"}, {"to", "orders"}}},
                                             {"perimeter", {{"label", "team=pay"}}},
                                             {"search", {{"q", "web"}}},

@@ -1,1 +1,1 @@
-ripple_library(monitor DEPS cause_proto engine_health metrics monitoring_proto report)
+ripple_library(monitor DEPS cause_proto engine_health metrics monitoring_proto move_proto report)

@@ -24,6 +24,7 @@ using query::Graph;
 
 constexpr size_t kNamesShown = 5;
 constexpr int kMostPathsSought = 10;
+constexpr float kPushesForEach = 5;  // of a subscriber's own messages
 
 std::string FirstOf(const std::vector<std::string>& names) {
   return query::FirstOf(names, names.size(), kNamesShown);
@@ -115,15 +116,24 @@ std::string WhatAils(const Culprit& culprit) {
 void Weigh(const Graph& graph, const Culprit& first, const pb::HealthCounts& around, pb::Causes& answer) {
   std::vector<std::string> served;
   std::vector<std::string> untimed;
+  std::vector<std::string> silent;
   for (const ChangedEdge& edge : around.edges()) {
     const pb::Change& change = edge.change();
+    const bool pushes =
+        change.usual().replies() > kPushesForEach * change.usual().requests() || IsLedByServer(graph, edge);
+    if (edge.caller() == first.service && pushes && change.now().replies() < change.usual().replies() / 2)
+      silent.push_back(graph.name(edge.callee()));
     if (edge.caller() == first.service && change.unix_socket()) untimed.push_back(graph.name(edge.callee()));
     if (edge.callee() == first.service && edge.caller() < kOutsideClients &&
         change.kind() == pb::Change::NONE &&
         Answers(change.now()) >= std::max(Answers(change.usual()) / 2, kWindowSeconds))
       served.push_back(graph.name(edge.caller()));
   }
-  if (first.kind == pb::Change::STOPPED) return;
+  if (first.kind == pb::Change::STOPPED) {
+    if (silent.empty()) return;
+    return answer.add_summary(
+        fmt::format("It gets no work from {}, so the fault may lie there.", FirstOf(silent)));
+  }
   if (!served.empty()) {
     answer.add_summary(
         fmt::format("It answers {} as usual, so only some of its instances, requests or network "

@@ -27,8 +27,6 @@ constexpr int kMostUnchangedSteps = 2;
 constexpr size_t kMostSearched = 500;
 constexpr Micros kSameOnset = 3 * kWindow;
 
-// The calls on which the client waits for its server's word, as a consumer does. They look slow or unanswered
-// whenever the server has less to say.
 struct LedByServers {
   explicit LedByServers(const query::Graph& graph) {
     for (const pb::Edge& edge : graph.map().edges()) {
@@ -87,14 +85,16 @@ const query::Call* FindStep(const query::Graph& graph, ServiceId from, ServiceId
   return found == steps.end() ? nullptr : &*found;
 }
 
+bool IsLedByServer(const query::Graph& graph, const ChangedEdge& edge) {
+  return graph.Derived<LedByServers>().pairs.contains(std::pair(edge.caller(), edge.callee()));
+}
+
 CauseSearch::CauseSearch(const query::Graph& graph, const pb::HealthCounts& changed) : graph_(graph) {
   for (const ChangedEdge& edge : changed.edges()) {
     const pb::Change::Kind kind = edge.change().kind();
     if (kind == pb::Change::NONE) continue;
     const bool stopped = kind == pb::Change::STOPPED;
-    if (!stopped && kind != pb::Change::REFUSED &&
-        graph.Derived<LedByServers>().pairs.contains(std::pair(edge.caller(), edge.callee())))
-      continue;
+    if (!stopped && kind != pb::Change::REFUSED && IsLedByServer(graph, edge)) continue;
     (nodes_[edge.callee()].*(stopped ? &Node::stopped_into : &Node::into)).push_back(&edge);
     if (IsFromService(&edge) && edge.caller() != edge.callee())
       (nodes_[edge.caller()].*(stopped ? &Node::stopped_out : &Node::out)).push_back(&edge);

@@ -34,6 +34,10 @@ struct Culprit {
 // Null if the map has no such step.
 const query::Call* FindStep(const query::Graph& graph, ServiceId from, ServiceId to);
 
+// Whether the client waits for its server's word and then acts, as a consumer does. Such a call looks slow or
+// unanswered whenever the server has less to say.
+bool IsLedByServer(const query::Graph& graph, const ChangedEdge& edge);
+
 // The arguments must outlive it and its results, and have only services that the graph can name.
 class CauseSearch {
  public:

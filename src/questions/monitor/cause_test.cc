@@ -198,6 +198,12 @@ TEST_F(CauseTest, AWorkerThatStopsIsNamedUnlessItsQueueHasRunDry) {
   EXPECT_THAT(Named(), IsEmpty());
 }
 
+TEST_F(CauseTest, AStoppedWorkersSilentQueueIsMentioned) {
+  Edge("worker", "queue", kStopped).mutable_usual()->set_replies(100);
+  Edge("api", "queue");
+  EXPECT_THAT(Ask().summary(), ElementsAre(HasSubstr("is worker"), HasSubstr("no work from queue")));
+}
+
 TEST_F(CauseTest, OfServicesThatStopOnlyTheTopIsNamed) {
   Edge("", "web", kStopped);
   pb::Change& call = Edge("web", "api", kStopped);

@@ -18,6 +18,7 @@ void ripplemap::Fuzz(std::string_view input) {
     for (const char* name :
          {"outside", "coverage", "check", "overview", "map", "export", "suggested-perimeters"})
       ask(name, "");
+    ask("move", "name=orders&rtt=20ms&format=csv");
     for (const char* name : {"blast-radius", "dependencies"}) ask(name, "name=orders&format=csv");
     ask("service", "name=orders");
     ask("why", "from=web&to=orders");

@@ -12,6 +12,7 @@ import { coverageView } from "./views/coverage";
 import { criticalView } from "./views/critical";
 import { experimentsView } from "./views/experiments";
 import { healthView } from "./views/health";
+import { moveForm, moveView } from "./views/move";
 import { outsideView } from "./views/outside";
 import { overviewView } from "./views/overview";
 import { perimeterView } from "./views/perimeter";
@@ -24,6 +25,7 @@ const VIEWS = new Map<string, Viewer>([
   ["critical", criticalView],
   ["service", serviceView],
   ["blast-radius", blastRadiusView],
+  ["move", moveView],
   ["health", healthView],
   ["cause", causeView],
   ["outside", outsideView],
@@ -34,7 +36,7 @@ const VIEWS = new Map<string, Viewer>([
   ["experiments", experimentsView],
 ]);
 const TABS = {
-  "": "Overview", critical: "Ranking", "blast-radius": "What if", health: "Health", cause: "Cause",
+  "": "Overview", critical: "Ranking", "blast-radius": "What if", move: "Move", health: "Health", cause: "Cause",
   outside: "Outside", changes: "Changes", coverage: "Coverage", perimeter: "Perimeters", experiments: "Experiments",
 };
 
@@ -86,7 +88,7 @@ function failureView(error: Error): View {
   const message = error instanceof Failure ? error.message : `no answer from the server (${error.message})`;
   const newest = params.has("version") && <a href={relink({ version: null })}>Go to the newest version</a>;
   const notice = heading("No answer", message, offer || <button onclick={render}>Try again</button>, newest);
-  return { title: "No answer", body: <>{notice}{view === "blast-radius" && questionForm(params)}</> };
+  return { title: "No answer", body: <>{notice}{view === "blast-radius" && questionForm(params)}{view === "move" && moveForm(params)}</> };
 }
 
 function versionChip(version?: number): Child {

@@ -1,5 +1,6 @@
 // The parts of the API's answers that the page reads. proto/answers.proto defines them.
 import type { Causes } from "./views/cause";
+import type { Move } from "./views/move";
 
 export interface Interval { low: number; high?: number }
 export interface Gain { gain?: number; gain_low?: number; gain_high?: number }
@@ -103,6 +104,7 @@ export interface Answers {
     changes: { change: string; from: string; to: string; kind: string; experiment: string; detail: string }[];
   };
   cause: Causes;
+  move: Move;
   health: { edges: { from: string; to: string; change: string; now?: Figures; day?: Figures }[]; edge_count: number; notes: string[] };
   check: {
     version: number; notes: string[];

@@ -3,7 +3,7 @@ import { Child, Fragment, h } from "../dom";
 import { number, time } from "../format";
 import { pathLinks } from "../hits";
 import { ask, link } from "../links";
-import { badge, card, csvButton, heading, serviceLink, table } from "../parts";
+import { badge, card, csvButton, serviceLink, summaryHeading, table } from "../parts";
 import { Viewer } from "./view";
 
 interface Evidence { from: string; to: string; change: string; basis: string; text: string }
@@ -17,9 +17,7 @@ const CAUSES_SHOWN = 5;
 export function notesCard([first, ...rest]: string[]): HTMLElement {
   return (
     <section class="card unknowns">
-      <h2>What is unknown</h2>
-      <p>{first}</p>
-      <details><summary>More</summary><ul>{rest.map((note) => <li>{note}</li>)}</ul></details>
+      <details><summary>{first}</summary><ul>{rest.map((note) => <li>{note}</li>)}</ul></details>
     </section>
   );
 }
@@ -49,10 +47,10 @@ function form(service: string): HTMLElement {
 
 export const causeView: Viewer = async (params) => {
   const service = params.get("service") ?? "";
-  const { version, summary: [answer, ...more], causes, cause_count, notes } = await get("cause", { service, limit: ROWS });
+  const { version, summary, causes, cause_count, notes } = await get("cause", { service, limit: ROWS });
   const body = (
     <>
-      {heading("Cause", answer, ...more)}
+      {summaryHeading("Cause", service || "All services", summary)}
       {form(service)}
       {causes.length > 0 && card("Causes, the likeliest first", csvButton("cause", { service }), table(causes, [
         ["Cause", (cause) => serviceLink(cause.service)],

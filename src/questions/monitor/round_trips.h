@@ -1,0 +1,53 @@
+// Counts the round trips across a cut for which each service's requests wait.
+//
+// A call costs a round trip for each time that its client waits for its server, so a new connection pays for
+// its handshakes and its login too. A service's requests wait for those of its own calls that cross, and for
+// all that its callees' requests wait for.
+//
+// The estimate takes a service to treat all of its callers alike, and every call to be waited for unless the
+// map shows otherwise. The range allows for the errors of the rates, for waits that are not shown, for calls
+// that run side by side, and for one caller's requests to cost up to three times or a third of the average.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "proto/health.pb.h"
+#include "questions/query/graph.h"
+
+namespace ripplemap::monitor {
+
+struct Trips {
+  double estimate = 0;
+  Interval range = Interval::Exactly(0);
+  bool guessed = false;  // the estimate lacks some calls, whose rate is unknown
+};
+
+// The graph must outlive it.
+class RoundTrips {
+ public:
+  // `usual` has the past of some edges, with their counted round trips. For the others the map's rates must
+  // do.
+  RoundTrips(const query::Graph& graph, const pb::HealthCounts& usual);
+
+  // For each second.
+  Trips OfCall(ServiceId from, const query::Call& call) const;
+  // Of those, the ones that the caller's answers are estimated to wait for.
+  double Awaited(ServiceId from, const query::Call& call) const;
+  bool IsCounted(ServiceId from, ServiceId to) const { return counted_.contains(std::pair(from, to)); }
+  // For each request of each service.
+  std::vector<Trips> Across(const query::ServiceSet& moved) const;
+
+ private:
+  // For each of the edge's requests.
+  struct Counted {
+    double turns = 1;  // in which the client waits for the server
+    double openings = 0;
+  };
+
+  const query::Graph& graph_;
+  absl::flat_hash_map<std::pair<ServiceId, ServiceId>, Counted> counted_;
+};
+
+}  // namespace ripplemap::monitor
