@@ -57,9 +57,14 @@ void RankEdges(const pb::HealthRequest& request, pb::HealthCounts& counts) {
                       edge->total().requests() + edge->total().refusals(), edge->change().usual().requests(),
                       ~edge->caller(), ~edge->callee());
   };
+  using Ranked = std::pair<decltype(rank(nullptr)), pb::HealthCounts::Edge*>;
+  std::vector<Ranked> ranked;
+  ranked.reserve(edges.size());
+  for (pb::HealthCounts::Edge& edge : edges) ranked.emplace_back(rank(&edge), &edge);
   const int kept = static_cast<int>(std::min<uint32_t>(request.limit(), edges.size()));
-  std::partial_sort(edges.pointer_begin(), edges.pointer_begin() + kept, edges.pointer_end(),
-                    [&](const auto* a, const auto* b) { return rank(a) > rank(b); });
+  std::ranges::partial_sort(ranked, ranked.begin() + kept, std::greater<>(), &Ranked::first);
+  std::transform(ranked.begin(), ranked.end(), edges.pointer_begin(),
+                 [](const Ranked& one) { return one.second; });
   edges.DeleteSubrange(kept, edges.size() - kept);
 }
 
