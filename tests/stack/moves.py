@@ -21,9 +21,8 @@ from measures import Visit, read_visits
 from network import CONTAINER_ADDRESS
 from stack import CONTAINER, SHOP
 
-ROUND_TRIPS_MS = [5, 10, 20]
-SETTLING_S = 3
-BEFORE_S = 4
+ROUND_TRIPS_MS = [20, 10]
+SETTLING_S = 2
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -76,9 +75,9 @@ def rules_for(estate: Estate, moved: list[str]) -> list[Rule]:
     return rules
 
 
-def mean_ms(description: Description, visits: list[Visit], periods: list[tuple[float, float]]) -> float:
+def mean_ms(description: Description, visits: list[Visit], period: tuple[float, float]) -> float:
     """Each page counts by its usual share, so that the luck of the mix doesn't."""
-    chosen = [visit for visit in visits if any(start <= visit.start < end for start, end in periods)]
+    chosen = [visit for visit in visits if period[0] <= visit.start < period[1]]
     clients = [client for client in description.mesh["clients"] if USERS_HOST in client["hosts"]]
     pages = [calls_in(client["steps"])[0]["to"].split("/")[1] for client in clients]
     means = [statistics.fmean(visit.seconds for visit in chosen if visit.page == page) for page in pages]
@@ -111,12 +110,13 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
 
     outcomes = []
     for (moved, rtt), answer in zip(moves, answers):
-        before = watch(BEFORE_S)
+        with delayed(estate.network, rules_for(estate, moved), 0):  # the queue itself takes a little time
+            before = watch(options.seconds / 2)
         with delayed(estate.network, rules_for(estate, moved), rtt):
             during = watch(options.seconds)
             time.sleep(1)
         estate.await_health()
-        measured = mean_ms(description, visits(), [during]) - mean_ms(description, visits(), [before])
+        measured = mean_ms(description, visits(), during) - mean_ms(description, visits(), before)
         losses = [entry["loss"] for entry in answer["entries"] if entry["service"] == description.entry]
         loss = losses[0] if losses else {"ms": 0, "least_ms": 0, "most_ms": 0, "text": "nothing"}
         outcomes.append(

@@ -152,22 +152,27 @@ ServiceId AddEntries(const Graph& graph, const std::vector<Trips>& trips, uint32
   return entries.empty() ? kNoService : entries.front();
 }
 
-// Returns how many of them had their round trips counted.
-size_t AddCrossings(const Graph& graph, const RoundTrips& trips, const ServiceSet& moved, uint32_t limit,
-                    pb::Move& answer) {
+struct Cut {
+  size_t uncounted = 0;  // the busy calls whose round trips no agent has counted
+  double trips_per_s = 0;
+};
+
+Cut AddCrossings(const Graph& graph, const RoundTrips& trips, const ServiceSet& moved, uint32_t limit,
+                 pb::Move& answer) {
   struct Crossing {
     ServiceId from;
     Call call;
     Trips trips;
   };
   std::vector<Crossing> crossings;
-  size_t counted = 0;
+  Cut cut;
   for (const ServiceId id : graph.services()) {
     if (!moved[id]) continue;
     ForEachCall(graph, id, [&](ServiceId from, ServiceId to, const Call& call) {
       if (moved[from] == moved[to]) return;
       crossings.push_back({from, call, trips.OfCall(from, call)});
-      counted += trips.IsCounted(from, to) || !call.calls_per_s.narrow() ? 1 : 0;
+      cut.uncounted += call.calls_per_s.narrow() && !trips.IsCounted(from, to) ? 1 : 0;
+      cut.trips_per_s += crossings.back().trips.estimate;
     });
   }
   std::ranges::stable_sort(crossings, std::greater<>(),
@@ -182,10 +187,10 @@ size_t AddCrossings(const Graph& graph, const RoundTrips& trips, const ServiceSe
     if (const auto calls = one.call.calls_per_s.point(); calls > 0)
       crossing.set_round_trips_per_call(one.trips.estimate / *calls);
   }
-  return counted;
+  return cut;
 }
 
-void AddNotes(const Graph& graph, const ServiceSet& moved, size_t uncounted, pb::Move& answer) {
+void AddNotes(const Graph& graph, const ServiceSet& moved, const Cut& cut, pb::Move& answer) {
   std::set<std::string> silent;
   size_t unnamed = 0;
   size_t outside = 0;
@@ -205,17 +210,19 @@ void AddNotes(const Graph& graph, const ServiceSet& moved, size_t uncounted, pb:
     answer.add_summary(fmt::format("Calls over Unix sockets can't cross at all: {}.",
                                    FirstOf({over_unix.begin(), over_unix.end()})));
   }
-  std::vector<std::string> gaps = {"full pools and timeouts"};
+  std::vector<std::string> gaps = {
+      fmt::format("pools that fill up, as about {} more calls are open at a time",
+                  query::Rough(cut.trips_per_s * answer.rtt_ms() / 1000))};
   if (outside > 0) gaps.push_back(Count(outside, "call") + " to outside servers");
   if (unnamed > 0) gaps.push_back(Count(unnamed, "call") + " whose caller is in doubt");
   if (const int hosts = graph.map().silent_hosts_size() + graph.map().unheard_hosts_size(); hosts > 0)
     gaps.push_back("the calls of " + Count(hosts, "silent host"));
   answer.add_notes(fmt::format("Not counted: {}; and the users' own distance.", absl::StrJoin(gaps, "; ")));
-  if (uncounted > 0) {
+  if (cut.uncounted > 0) {
     answer.add_notes(
         fmt::format("The round trips of {} are worked out from the map's rates, which widens the range. "
                     "A running cluster's agents count them.",
-                    Count(uncounted, "call")));
+                    Count(cut.uncounted, "call")));
   }
   answer.add_notes(
       "The figures are means over all of an entry point's requests. Some kinds of request lose far more.");
@@ -250,8 +257,9 @@ pb::Move PlanMove(Control* cluster, const Graph& graph, const MoveQuestion& ques
     past.MergeFrom(PastAround(*cluster, graph, ChooseCompanions(graph, RoundTrips(graph, past), moved)));
   }
   const RoundTrips trips(graph, past);
-  const ServiceId first = AddEntries(graph, trips.Across(moved), question.limit, answer);
-  const size_t counted = AddCrossings(graph, trips, moved, question.limit, answer);
+  const double added_s = answer.rtt_ms() / 1000;
+  const ServiceId first = AddEntries(graph, trips.Across(moved, added_s), question.limit, answer);
+  const Cut cut = AddCrossings(graph, trips, moved, question.limit, answer);
   const std::string premise =
       fmt::format("With {} {} ms further away", FirstOf(names), query::Rounded(answer.rtt_ms()));
   if (first == kNoService) {
@@ -268,15 +276,15 @@ pb::Move PlanMove(Control* cluster, const Graph& graph, const MoveQuestion& ques
       more[id] = true;
       pb::Move::Companion& companion = *answer.add_companions();
       companion.set_service(companions.emplace_back(graph.name(id)));
-      *companion.mutable_loss() = LossOf(trips.Across(more)[first], answer.rtt_ms());
+      *companion.mutable_loss() = LossOf(trips.Across(more, added_s)[first], answer.rtt_ms());
     }
     answer.add_summary(companions.empty()
-                           ? "No few other services would lessen that much by moving too."
+                           ? "Taking a few more services along would save little."
                            : fmt::format("Move {} too, and it loses {}.",
                                          query::FirstOf(companions, companions.size(), kMostCompanions),
                                          answer.companions().rbegin()->loss().text()));
   }
-  AddNotes(graph, moved, answer.crossing_count() - counted, answer);
+  AddNotes(graph, moved, cut, answer);
   return answer;
 }
 

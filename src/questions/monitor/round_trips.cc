@@ -12,7 +12,10 @@ using query::Graph;
 
 // These are fitted, to the shop of tests/stack. journal/planning-a-move.md has the runs.
 constexpr double kUnevenness = 3;
-constexpr double kErrorOfTurns = 0.1;
+constexpr double kErrorOfCounts = 0.1;
+constexpr double kBusiestWorker = 0.5;
+constexpr double kLeastShownShare = 0.5;
+constexpr double kLeastTracedShare = 0.7;
 // With more requests open at a time, they may share a connection's turns by chance.
 constexpr double kRarelyOverlapping = 0.3;
 constexpr double kLeastCountedRequests = 20;
@@ -22,6 +25,12 @@ constexpr double kSettled = 1e-3;
 
 double Middle(Interval rate) { return rate.bounded() ? (rate.low + rate.high) / 2 : rate.low; }
 
+// The map has no best guess for a rate that is rare or comes in bursts, but it may still have a range.
+Interval RateOf(const Call& call) { return call.calls_per_s.bounded() ? call.calls_per_s : call.calls_range; }
+Interval RequestsTo(const Graph& graph, ServiceId id) {
+  return graph.RequestsTo(id).bounded() ? graph.RequestsTo(id) : graph.RangeOfRequestsTo(id);
+}
+
 struct Requests {
   double per_s = 0;  // 0 if it is unknown
   Interval range;
@@ -29,22 +38,27 @@ struct Requests {
 
 // A service's calls to itself are part of the work for its other requests.
 Requests RequestsFromOthers(const Graph& graph, ServiceId id) {
-  const Interval all = graph.RequestsTo(id);
+  const Interval all = RequestsTo(graph, id);
   if (!all.bounded() || all.high == 0) return {};
   double own = 0;
   for (const query::Channel* channel : graph.UnexplainedInto(id)) {
     if (channel->from == id) own += Middle(channel->rate.per_s());
   }
   const double others = std::max(1 - own / Middle(all), 1 / kUnevenness);
-  return {Middle(all) * others, graph.RangeOfRequestsTo(id) * Interval::Exactly(others)};
+  // The map's own range is far wider, since it allows for each turn of a handshake to be a request.
+  return {Middle(all) * others, all * Interval{(1 - kErrorOfCounts) * others, (1 + kErrorOfCounts) * others}};
 }
 
 // The share of a step's turns for which the caller waits. A gain above their number comes by other paths.
-double AwaitedShare(const Call& call, double turns_per_request, bool surely) {
+double AwaitedShare(const Call& call, double turns_per_request) {
   if (call.no_delay) return 0;
-  if (call.depends == nullptr || (!surely && !call.depends->has_gain())) return surely ? 0 : 1;
-  const double gain = surely ? call.depends->gain_low() : call.depends->gain();
-  return gain < turns_per_request ? gain / turns_per_request : 1;
+  if (call.depends == nullptr || !call.depends->has_gain()) return 1;
+  return call.depends->gain() < turns_per_request ? call.depends->gain() / turns_per_request : 1;
+}
+
+// Whether its calls are shown to hold up the answers by themselves, so that they add to the caller's others.
+bool IsInLine(const Call& call, double turns_per_request) {
+  return call.depends != nullptr && call.depends->gain_low() >= kLeastShownShare * turns_per_request;
 }
 
 bool Moved(double before, double now) { return std::abs(now - before) > kSettled * std::min(before, now); }
@@ -57,7 +71,7 @@ struct Term {
   Interval share;      // of the callee's round trips, those that are for these calls
   double awaited;
   double surely_awaited;
-  bool waits;
+  bool in_line;
 };
 
 struct Sum {
@@ -125,8 +139,8 @@ Trips Total(const Sum& sum, const std::vector<Trips>& per_s, const std::vector<d
     beside = std::max(beside, trips);
     total.guessed |= term.crossing.guessed || onward.guessed;
     const Interval range = term.crossing.range + term.share * onward.range;
-    total.range += {term.surely_awaited * range.low, range.high};
-    if (term.waits) heaviest_sure = std::max(heaviest_sure, range.low / 2);
+    total.range += {term.in_line ? term.surely_awaited * range.low : 0, range.high};
+    heaviest_sure = std::max(heaviest_sure, term.surely_awaited * range.low);
   }
   // A quicker call that is delayed becomes the slower one.
   total.estimate += beside - heaviest;
@@ -150,34 +164,32 @@ RoundTrips::RoundTrips(const Graph& graph, const pb::HealthCounts& usual) : grap
 }
 
 Trips RoundTrips::OfCall(ServiceId from, const Call& call) const {
-  const double calls = Middle(call.calls_per_s);
-  const bool guessed = !call.calls_per_s.bounded();
+  const double calls = Middle(RateOf(call));
+  const bool guessed = !RateOf(call).bounded();
   const auto found = counted_.find(std::pair(from, call.other));
   if (found == counted_.end()) {
     // The map counts all of a client's messages, but doesn't tell which got answers or opened connections.
     const double messages = call.calls_range.bounded() ? call.calls_range.high : calls;
     const bool has_logins = messages > 2 * calls;
     return {has_logins ? messages : calls,
-            {call.calls_range.low, call.calls_range.high + call.calls_per_s.high},
+            {call.calls_range.low, call.calls_range.high + RateOf(call).high},
             guessed};
   }
   const Counted& each = found->second;
   const double trips = each.turns + each.openings;
   // Requests that share a turn now may each have their own once they are slower.
-  const Interval range = {(1 - kErrorOfTurns) * trips,
-                          (1 + kErrorOfTurns) * (std::max(each.turns, 1.0) + each.openings)};
-  return {calls * trips, call.calls_per_s * range, guessed};
+  const Interval range = {(1 - kErrorOfCounts) * trips,
+                          (1 + kErrorOfCounts) * (std::max(each.turns, 1.0) + each.openings)};
+  return {calls * trips, RateOf(call) * range, guessed};
 }
 
 double RoundTrips::Awaited(ServiceId from, const Call& call) const {
   const double trips = OfCall(from, call).estimate;
-  const double requests = Middle(graph_.RequestsTo(from));
-  return requests > 0
-             ? trips * AwaitedShare(call, std::min(trips, Middle(call.calls_per_s)) / requests, false)
-             : 0;
+  const double requests = Middle(RequestsTo(graph_, from));
+  return requests > 0 ? trips * AwaitedShare(call, std::min(trips, Middle(RateOf(call))) / requests) : 0;
 }
 
-std::vector<Trips> RoundTrips::Across(const query::ServiceSet& moved) const {
+std::vector<Trips> RoundTrips::Across(const query::ServiceSet& moved, double added_s) const {
   std::vector<Sum> sums;
   std::vector<double> requests_per_s(graph_.size());
   query::ServiceSet above(graph_.size());
@@ -186,24 +198,29 @@ std::vector<Trips> RoundTrips::Across(const query::ServiceSet& moved) const {
     above[id] = true;
   }
   double most = 0;
+  double all = 0;
   for (Sum& sum : sums) {
     for (const Call& call : graph_.Callees(sum.id)) {
       const bool crosses = moved[sum.id] != moved[call.other];
       if (call.no_delay || !(crosses || above[call.other])) continue;
       const Trips trips = OfCall(sum.id, call);
-      const double calls = Middle(call.calls_per_s);
+      const double calls = Middle(RateOf(call));
       const double turns = sum.requests.per_s > 0 ? std::min(trips.estimate, calls) / sum.requests.per_s : 0;
       const Interval even =
-          Min(call.calls_per_s / Interval::Exactly(requests_per_s[call.other]), Interval::Exactly(1));
+          Min(RateOf(call) / Interval::Exactly(requests_per_s[call.other]), Interval::Exactly(1));
+      const double awaited = AwaitedShare(call, turns);
       sum.terms.push_back({.callee = call.other,
                            .crossing = crosses ? trips : Trips{.guessed = trips.guessed},
                            .calls_per_s = calls,
                            .share = {std::max(even.low / kUnevenness, 1 - kUnevenness * (1 - even.low)),
                                      std::min(kUnevenness * even.high, 1.0)},
-                           .awaited = AwaitedShare(call, turns, false),
-                           .surely_awaited = AwaitedShare(call, turns, true),
-                           .waits = call.waits()});
+                           .awaited = awaited,
+                           .surely_awaited = !call.waits()     ? 0
+                                             : call.measured() ? awaited
+                                                               : kLeastTracedShare,
+                           .in_line = IsInLine(call, turns)});
       most += sum.terms.back().crossing.range.high;
+      all += sum.terms.back().crossing.estimate;
     }
   }
 
@@ -221,11 +238,14 @@ std::vector<Trips> RoundTrips::Across(const query::ServiceSet& moved) const {
       moving |= Moved(before.estimate, now.estimate) || Moved(before.range.high, now.range.high);
     }
   }
+  // As if one worker sat through all of the round trips, by the formula for an M/D/1 queue.
+  const double busy = std::min(all * added_s, kBusiestWorker);
+  const Interval queued = {1, 1 + busy / (2 * (1 - busy))};
   for (const Sum& sum : sums) {
     Trips& each = trips[sum.id];
     each.guessed |= sum.requests.per_s == 0;
     each.estimate = sum.requests.per_s > 0 ? each.estimate / sum.requests.per_s : 0;
-    each.range = each.range / sum.requests.range;
+    each.range = each.range * queued / sum.requests.range;
   }
   return trips;
 }

@@ -6,7 +6,8 @@
 //
 // The estimate takes a service to treat all of its callers alike, and every call to be waited for unless the
 // map shows otherwise. The range allows for the errors of the rates, for waits that are not shown, for calls
-// that run side by side, and for one caller's requests to cost up to three times or a third of the average.
+// that run side by side, for one caller's requests to cost up to three times or a third of the average, and
+// for a short queue. Nothing here knows a pool's size, so one that fills up can cost far more.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -36,8 +37,8 @@ class RoundTrips {
   // Of those, the ones that the caller's answers are estimated to wait for.
   double Awaited(ServiceId from, const query::Call& call) const;
   bool IsCounted(ServiceId from, ServiceId to) const { return counted_.contains(std::pair(from, to)); }
-  // For each request of each service.
-  std::vector<Trips> Across(const query::ServiceSet& moved) const;
+  // For each request of each service, if each round trip takes `added_s` longer.
+  std::vector<Trips> Across(const query::ServiceSet& moved, double added_s) const;
 
  private:
   // For each of the edge's requests.
