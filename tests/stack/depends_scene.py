@@ -94,14 +94,33 @@ def keep(cluster: Deployment, out: Path) -> None:
         shutil.copytree(folder, out / "records" / folder.relative_to("/var/lib/ripplemap"))
 
 
+def ask_for_a_test(cluster: Deployment) -> None:
+    """The pair's chain has three steps, one of which is over a Unix socket."""
+
+    def is_blocked_by(obstacle: str) -> None:
+        state = cluster.ask("why", "edge", "ledger")["state"]
+        if state["obstacle"] != obstacle:
+            raise RuntimeError(state["summary"])
+
+    cluster.command("budget", "ledger", "exempt")
+    cluster.command("resume")
+    retry(lambda: is_blocked_by("exempt"))
+    assert cluster.ask("test", "edge", "ledger", "--no-wait")["state"] == "blocked"
+    cluster.command("budget", "ledger", "full")
+    retry(lambda: is_blocked_by(""))
+    began = time.monotonic()
+    assert cluster.ask("test", "edge", "ledger")["state"] == "proved"
+    print(f"`test` took {time.monotonic() - began:.0f} s", flush=True)
+
+
 def main() -> None:
     Path("/run/logs").mkdir()
     network = Network([*HOSTS, "users", *MACHINES], Path("/run/logs"))
     start(network)
     install(Path(os.environ.get("BIN_DIR", BIN_DIR)) / "ripplemap")
     cluster = Deployment(network, catalog(network))
-    cluster.command("resume")
     began = time.monotonic()
+    ask_for_a_test(cluster)
     proved: set[str] = set()
     while not WAITS <= proved and time.monotonic() < began + PATIENCE_S:
         time.sleep(5)
