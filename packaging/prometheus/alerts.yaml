@@ -43,6 +43,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is over 3 minutes behind"}
+      - alert: RipplemapDetectorShortOfCpu
+        expr: ripplemap_detector_shed_ratio > 0.5
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} leaves out over half of its tests, so proofs are slow"}
       - alert: RipplemapExportsIncomplete
         expr: >
           sum by (instance) (rate(ripplemap_export_spans_total{complete="no"}[30m]))

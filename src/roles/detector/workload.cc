@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "engine/analyzer/sightings.h"
 #include "engine/mapper/shards.h"
@@ -19,6 +20,16 @@ constexpr double kNewestLoadWeight = 0.3;
 
 }  // namespace
 
+Workload::Report::Report(const pb::HostReport& report, uint32_t shards)
+    : span(report.span()), whole(report.SerializeAsString()), divided(DivideReport(report, shards)) {}
+
+pb::DividedReport Workload::Report::DividedFor(uint32_t shards) const {
+  if (std::cmp_equal(divided.shares().sizes_size(), shards)) return divided;
+  pb::HostReport report;
+  report.ParseFromString(whole);
+  return DivideReport(report, shards);
+}
+
 void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros now) {
   const bool leader_refuses = next - 1 > std::max(assignment.received(), LastBelievedSpan(now));
   if (assignment.received() < forgotten || leader_refuses) {
@@ -32,10 +43,13 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros 
     next = received + 1;
     forgotten = received;
   }
-  while (!reports.empty() && (reports.front().span() <= assignment.saved() ||
-                              (reports.size() > kKeptReports && reports.front().span() <= received))) {
-    forgotten = std::max(forgotten, reports.front().span());
+  while (!reports.empty() && (reports.front().span <= assignment.saved() ||
+                              (reports.size() > kKeptReports && reports.front().span <= received))) {
+    forgotten = std::max(forgotten, reports.front().span);
     reports.pop_front();
+  }
+  for (Report& report : reports) {
+    if (report.span <= received) report.divided.clear_shares();
   }
 }
 
@@ -47,7 +61,7 @@ void Workload::Host::MarkDone(const std::string& site, SpanId span, Portion port
 }
 
 bool Workload::Host::Backlogged() const {
-  return reports.size() >= kKeptReports && reports[reports.size() - kKeptReports].span() > received;
+  return reports.size() >= kKeptReports && reports[reports.size() - kKeptReports].span > received;
 }
 
 pb::SyncRequest Workload::MakeRequest() const {
@@ -63,9 +77,9 @@ pb::SyncRequest Workload::MakeRequest() const {
     held.set_host(id);
     held.set_read_for_us(std::max<Micros>(host.read_until - clock_.Steady(), 0));
     if (host.records_per_s) held.set_records_per_s(*host.records_per_s);
-    for (const pb::HostReport& report : host.reports) {
-      if (report.span() <= host.received || bytes >= kReportBytesPerRequest) continue;
-      bytes += (*request.add_reports() = DivideReport(report, shards_)).ByteSizeLong();
+    for (const Report& report : host.reports) {
+      if (report.span <= host.received || bytes >= kReportBytesPerRequest) continue;
+      bytes += (*request.add_reports() = report.DividedFor(shards_)).ByteSizeLong();
     }
   }
   late_.AddTo(request, shards_);
@@ -153,8 +167,9 @@ Workload::Host* Workload::Find(const Cursor& cursor) {
   return found == hosts_.end() || found->second.analyzer != cursor.analyzer ? nullptr : &found->second;
 }
 
-void Workload::Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records,
+void Workload::Finish(const Cursor& cursor, const pb::HostReport& report, Portion portion, size_t records,
                       Micros read_for) {
+  Report kept(report, shards_);
   const std::scoped_lock lock(mutex_);
   Host* const found = Find(cursor);
   if (found == nullptr) return;
@@ -164,7 +179,7 @@ void Workload::Finish(const Cursor& cursor, pb::HostReport report, Portion porti
   host.read_until = clock_.Steady() + read_for;
   host.MarkDone(cursor.site, report.span(), portion, clock_.Steady());
   host.read[cursor.site].NoteTested(report.span());
-  host.reports.push_back(std::move(report));
+  host.reports.push_back(std::move(kept));
 }
 
 void Workload::FinishUntested(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings) {
@@ -174,11 +189,12 @@ void Workload::FinishUntested(const Cursor& cursor, SpanId span, Portion portion
   host->MarkDone(cursor.site, span, portion, clock_.Steady());
   if (sightings.ByteSizeLong() == 0) return;
   if (!timeline_->Knows(span)) DoubtNames(sightings);
-  pb::HostReport& report = host->reports.emplace_back();
+  pb::HostReport report;
   report.set_host(cursor.host);
   report.set_span(span);
   report.set_untested(true);
   *report.mutable_sightings() = std::move(sightings);
+  host->reports.emplace_back(report, shards_);
 }
 
 bool Workload::HasNews(const Cursor& cursor, const std::string& site, SpanId span,

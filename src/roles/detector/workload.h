@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -69,7 +70,8 @@ class Workload {
   Micros SweptAt(const std::string& site) const;
   // The next seven are ignored if the cursor is void. `portion` is what was read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
-  void Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records, Micros read_for);
+  void Finish(const Cursor& cursor, const pb::HostReport& report, Portion portion, size_t records,
+              Micros read_for);
   // For a span that was not tested. A report goes out only if there are sightings.
   void FinishUntested(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings);
   // The same, for a span that is read out of turn, at any site.
@@ -87,6 +89,15 @@ class Workload {
   void ForgetSearchesOfLiveHosts();
 
  private:
+  // As bytes, which take a small part of a message's memory.
+  struct Report {
+    Report(const pb::HostReport& report, uint32_t shards);
+    pb::DividedReport DividedFor(uint32_t shards) const;
+
+    SpanId span;
+    std::string whole;
+    pb::DividedReport divided;  // until a leader has it
+  };
   struct Host {
     std::shared_ptr<HostAnalyzer> analyzer = std::make_shared<HostAnalyzer>();
     std::shared_ptr<const pb::Briefing> briefing = std::make_shared<const pb::Briefing>();
@@ -96,7 +107,7 @@ class Workload {
     Micros recorded_at = 0;  // by the steady clock
     SpanId received = -1;    // by the leader
     SpanId forgotten = -1;   // the last span whose report this detector could not send again
-    std::deque<pb::HostReport> reports;
+    std::deque<Report> reports;
     bool unplaced = false;
     std::set<std::string> past_read_at;
     PastBounds past_bounds;
@@ -119,7 +130,7 @@ class Workload {
   mutable std::mutex mutex_;
   uint64_t lease_serial_ = 0;
   uint64_t term_ = 0;
-  uint32_t shards_ = 1;
+  std::atomic<uint32_t> shards_ = 1;  // reports are divided outside the mutex
   uint64_t lineage_ = 0;
   uint64_t briefing_serial_ = 0;
   std::shared_ptr<const CatalogTimeline> timeline_;
