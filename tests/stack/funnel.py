@@ -6,6 +6,7 @@ Run by itself, it asks other programs about the same maps, and prints the funnel
 import argparse
 import json
 from collections import Counter, defaultdict
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,7 @@ BORNE_OUT_BY = {
     "parallel-call": ["in parallel"],
     "later-calls": ["more calls after"],
     "long-work": ["works for"],
+    "timer": ["works for", "more calls after"],
     "unix-socket": ["over a Unix socket"],
     "own-clients": ["calls itself"],
     "quiet-callee": ["requests a second"],
@@ -75,7 +77,7 @@ class Funnel:
             "missed": missed,
             "states_of_missed": {
                 verdict: {"count": sum(pair["judged"] == verdict for pair in missed), "of": len(missed)}
-                for verdict in ("true obstacle", "gaining evidence", "wrong")
+                for verdict in ("true obstacle", "gaining evidence", "not borne out")
             },
         }
 
@@ -143,17 +145,18 @@ class Funnel:
 
     def _judge(self, state: dict[str, Any]) -> str:
         """Of a pair that suffers. An obstacle is true if the description has it at the very call that is named."""
-        if state["state"] == "testing":
-            return "gaining evidence" if state["statistic"] > 0 else "wrong"
-        if state["state"] != "blocked":
-            return "wrong"
-        if state["obstacle"] == "no-holds":
+        steps = list(pairwise(state["path"])) if state["obstacle"] == "rare" else [(state["caller"], state["callee"])]
+        if state["state"] not in ("testing", "blocked"):
+            is_true = False
+        elif state["obstacle"] in ("no-holds", "few-holds"):
             hosts = self._description.services[state["callee"]]["hosts"]
             is_true = any(self._run["at_rest"].get(host, 0) >= LONG_REST for host in hosts)
         else:
-            known = self._description.obstacles_of(state["caller"], state["callee"])
+            known = [one for step in steps for one in self._description.obstacles_of(*step)]
             is_true = any(words in one for words in BORNE_OUT_BY.get(state["obstacle"], []) for one in known)
-        return "true obstacle" if is_true else "wrong"
+        if is_true:
+            return "true obstacle"
+        return "gaining evidence" if state["state"] == "testing" and state["statistic"] > 0 else "not borne out"
 
     def _missed(self, pair: Pair, rows: dict[str, set[Pair]]) -> dict[str, Any]:
         state = self._ask("why", *pair)["state"]

@@ -20,9 +20,12 @@ enum class Obstacle : uint8_t {
   kLongWork,       // the same with work
   kWentOn,         // requests like its own have gone on during holds
   kPush,           // the message that it leads to is not shown to be an answer
+  kShortHolds,     // it overlaps others on its connection, so its hold was too short to tell
   // Of a test.
   kRare = 16,
   kNoHolds,
+  kFewHolds,  // it only slows a test
+  kTimer,     // one below an upper step is due before that step would answer
   kPaused,
   kOtherRequests,  // each step is taken, but by no request that takes them all
   kUnfollowed,
@@ -46,7 +49,7 @@ constexpr bool NeedsOperator(Obstacle obstacle) {
          (obstacle >= Obstacle::kUnixLeaf && obstacle != Obstacle::kQuietCallee);
 }
 
-inline constexpr size_t kObstaclesOfCall = static_cast<size_t>(Obstacle::kPush) + 1;
+inline constexpr size_t kObstaclesOfCall = static_cast<size_t>(Obstacle::kShortHolds) + 1;
 
 struct NamedObstacle {
   Obstacle obstacle;
@@ -61,6 +64,9 @@ inline constexpr std::array kObstacleNames = std::to_array<NamedObstacle>({
     {Obstacle::kLongWork, "long-work"},
     {Obstacle::kWentOn, "went-on"},
     {Obstacle::kPush, "push"},
+    {Obstacle::kTimer, "timer"},
+    {Obstacle::kShortHolds, "short-holds"},
+    {Obstacle::kFewHolds, "few-holds"},
     {Obstacle::kRare, "rare"},
     {Obstacle::kNoHolds, "no-holds"},
     {Obstacle::kPaused, "paused"},

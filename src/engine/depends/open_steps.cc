@@ -29,6 +29,10 @@ constexpr double kMostWaysUntried = 100;
 constexpr Micros kFirstTry = 10 * kMinute;
 constexpr Micros kRetryPeriod = 16 * kMinute;
 constexpr Micros kRetry = 2 * kMinute;
+// A slower test tells what slows it. That is its marks if the budget's chance would give this many times
+// more.
+constexpr double kSlowSeconds = 120;
+constexpr double kFewHoldsFactor = 3;
 constexpr float kFewestToJudge = 10;  // calls
 
 double SecondsIn(Micros time) { return static_cast<double>(time) / kSecond; }
@@ -134,12 +138,14 @@ void Steps::AddNeedsOf(ServiceId origin, const Through& through, const Chain& ch
   }
 }
 
-// What keeps most of the direct calls to the origin from being tested, if anything does.
-Obstacle Steps::Origin::MainObstacle() const {
-  if (calls < kFewestToJudge) return Obstacle::kNone;
-  const auto* most = std::ranges::max_element(hindered);
+// Given what the test of the direct calls has met, returns what their rows show to be behind that.
+Obstacle Steps::Origin::Explain(Obstacle met) const {
+  if (met == Obstacle::kNone || calls < kFewestToJudge) return met;
+  if (met == Obstacle::kNoHolds || met == Obstacle::kFewHolds)
+    return hindered[static_cast<size_t>(Obstacle::kShortHolds)] >= kFewestToJudge ? Obstacle::kShortHolds
+                                                                                  : met;
   const bool are_most = std::accumulate(hindered.begin(), hindered.end(), 0.F) > calls / 2;
-  return are_most ? static_cast<Obstacle>(most - hindered.begin()) : Obstacle::kNone;
+  return are_most ? static_cast<Obstacle>(std::ranges::max_element(hindered) - hindered.begin()) : met;
 }
 
 Steps::Progress Steps::ProgressOf(ServiceId origin, const Through& through, const Chain& chain,
@@ -168,6 +174,10 @@ Steps::Progress Steps::ProgressOf(ServiceId origin, const Through& through, cons
       progress.seconds_left =
           std::max(progress.seconds_left, chain.SecondsLeft(each, market.threshold, now, asked));
     }
+    const double ways = chain.WaysPerSecond(now) * SecondsIn(now - chain.began);
+    if (progress.seconds_left > kSlowSeconds)
+      progress.obstacle =
+          kMostChance * ways < kFewHoldsFactor * (step.Marks() + 1) ? Obstacle::kRare : Obstacle::kFewHolds;
     progress.seconds_left = Coarse(progress.seconds_left + kSecondsToPublish);
   }
   return progress;
@@ -177,7 +187,8 @@ std::vector<Steps::Progress> Steps::OpenTests(const Market& market) const {
   std::vector<Progress> tests;
   const auto is_nearer = [](const Progress& a, const Progress& b) {
     const auto rank = [](const Progress& test) {
-      return std::tuple(test.obstacle == Obstacle::kRare, test.obstacle != Obstacle::kNone, test.seconds_left,
+      const bool has_stopped = test.seconds_left == 0;
+      return std::tuple(has_stopped, has_stopped && test.obstacle == Obstacle::kRare, test.seconds_left,
                         -test.ways_per_s);
     };
     return rank(a) < rank(b);
@@ -192,12 +203,9 @@ std::vector<Steps::Progress> Steps::OpenTests(const Market& market) const {
       if (!best || is_nearer(progress, *best)) best = progress;
     }
     if (!best) continue;
-    const bool is_idle = best->obstacle == Obstacle::kRare || best->obstacle == Obstacle::kWentOn;
-    if (is_idle && best->through.empty() && origin.MainObstacle() != Obstacle::kNone) {
-      best->obstacle = origin.MainObstacle();
-    } else if (best->obstacle == Obstacle::kRare && market.now - origin.found < kLongestUntried) {
+    if (best->through.empty()) best->obstacle = origin.Explain(best->obstacle);
+    if (best->obstacle == Obstacle::kRare && market.now - origin.found < kLongestUntried)
       best->obstacle = Obstacle::kNone;  // it is too early to tell
-    }
     best->asked = market.asked.contains(id);
     tests.push_back(*std::move(best));
   }

@@ -110,7 +110,10 @@ void Judge(LinkedCall& call, std::span<const LinkedCall> calls) {
 }
 
 Obstacle ObstacleOf(const LinkedCall& call, std::span<const LinkedCall> calls) {
-  if (call.passes) return Obstacle::kNone;
+  if (call.passes) {
+    const bool is_short = call.coin.flipped() && !call.habit->kind(call.kind).HasMargin(call.coin.hold_us);
+    return is_short ? Obstacle::kShortHolds : Obstacle::kNone;
+  }
   if (call.row.answered < call.row.replied || call.row.witness == Witness::kIgnored)
     return Obstacle::kAnsweredFirst;
   if (call.needed.released <= kUsualHoldUs && call.habit->kind(call.kind).HasLostMarks())

@@ -72,7 +72,7 @@ struct LinkedCall {
   bool passes = false;       // it is prompt or linked, holds can test its kind, and its own hold didn't fail
   bool wants_marks = false;  // more marks may give its kind a margin, or show whether that absorbs delays
   StepBets bets;
-  Obstacle obstacle = Obstacle::kNone;  // why it doesn't pass. It is only for operators
+  Obstacle obstacle = Obstacle::kNone;  // why holds can't test it. It is only for operators
 
   const Lateness& lateness() const { return habit->kind(kind).lateness(); }
   bool linked() const { return row.witness >= Witness::kLinked; }

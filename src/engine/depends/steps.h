@@ -145,7 +145,7 @@ class Steps {
     float passing = 1;  // as in PassingShare()
     std::array<float, kObstaclesOfCall> hindered{};
 
-    Obstacle MainObstacle() const;
+    Obstacle Explain(Obstacle met) const;
     void serialize(auto& archive) { archive(chains, settled, found, calls, ignored, passing, hindered); }
   };
 

@@ -176,7 +176,7 @@ TEST(Steps, AnOpenTestTellsItsProgressOrItsObstacle) {
 
   steps.Add(Links(kBelow, 1000, 1000), 0);
   steps.Add(BetsOn(TallyOf(2, 0, 30)), SpanOf(kMinute));
-  EXPECT_EQ(test_at(kMinute).obstacle, Obstacle::kNone);
+  EXPECT_EQ(test_at(kMinute).obstacle, Obstacle::kFewHolds);
   EXPECT_EQ(test_at(kMinute).holds, 2);
   EXPECT_NEAR(test_at(kMinute).seconds_left, 150, 60);
   EXPECT_EQ(test_at(5 * kMinute).obstacle, Obstacle::kNoHolds);

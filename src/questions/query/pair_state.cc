@@ -119,6 +119,7 @@ PairStates::Finding PairStates::Hindrance(ServiceId caller, const Call& call, bo
   if (const pb::OpenTest* test = TestOf(caller, call.other)) {
     const Obstacle obstacle = ObstacleNamed(test->obstacle());
     if (obstacle == Obstacle::kNoHolds) return WhyNoHolds(caller, call.other);
+    if (obstacle == Obstacle::kFewHolds) return {};
     const bool is_led = call.edge != nullptr && call.edge->lead() == pb::SERVER_LEADS;
     if (obstacle == Obstacle::kUnlinked && is_led) return {.obstacle = Obstacle::kConsumer};
     // Only the last message of a chain must be an answer.
@@ -143,11 +144,20 @@ PairStates::Finding PairStates::Judge(const Path& path, const pb::OpenTest* test
     const Finding barrier = Barrier(path[i], path[i + 1]);
     // Holds that were made outweigh a rate.
     const bool was_held = barrier.entry == nullptr && test != nullptr && test->holds() > 0;
-    if (barrier.obstacle != Obstacle::kNone && !was_held) return at(i, barrier);
+    if (barrier.obstacle != Obstacle::kNone && !was_held)
+      return {.obstacle = barrier.obstacle, .step = i, .entry = barrier.entry, .stops = true};
   }
-  if (met == Obstacle::kNoHolds) return at(weakest, WhyNoHolds(path[weakest], path[weakest + 1]));
-  const bool is_going = met == Obstacle::kNone && test != nullptr && test->has_seconds_left();
-  if (is_going || met == Obstacle::kPaused || (met == Obstacle::kWentOn && path.size() > 2))
+  const bool is_going = test != nullptr && test->has_seconds_left();
+  if (met == Obstacle::kNoHolds || met == Obstacle::kTimer || met == Obstacle::kFewHolds) {
+    // The step's own test may know why its holds don't count.
+    const pb::OpenTest* own = TestOf(path[weakest], path[weakest + 1]);
+    const Obstacle cause = own != nullptr && own->through().empty() ? ObstacleNamed(own->obstacle()) : met;
+    if (cause == Obstacle::kShortHolds) return {.obstacle = cause, .step = weakest};
+    return at(weakest,
+              met == Obstacle::kNoHolds ? WhyNoHolds(path[weakest], path[weakest + 1]) : Finding{met});
+  }
+  if ((is_going && met == Obstacle::kNone) || met == Obstacle::kPaused ||
+      (met == Obstacle::kWentOn && path.size() > 2))
     return {.obstacle = met, .step = weakest};
   // Few requests or none can be tested along the whole path, so one of its steps may be why.
   bool are_all_proved = true;
@@ -194,14 +204,14 @@ pb::PairState PairStates::Of(ServiceId from, ServiceId to) const {
   const Finding finding = Judge(path, test);
   name_step(finding.step);
   state.set_obstacle(std::string(NameOf(finding.obstacle)));
-  if (test != nullptr && finding.step == StepFromTop(*test)) {
+  const bool is_going = test != nullptr && test->has_seconds_left() && !finding.stops;
+  if (is_going || (test != nullptr && finding.step == StepFromTop(*test))) {
     state.set_holds(test->holds());
     state.set_statistic(test->statistic());
     state.set_threshold(test->threshold());
   }
-  if (finding.obstacle != Obstacle::kNone) return worded(kBlocked, finding.entry);
-  if (test != nullptr && test->has_seconds_left()) state.set_seconds_left(test->seconds_left());
-  return worded(kTesting);
+  if (is_going) state.set_seconds_left(test->seconds_left());
+  return worded(is_going || finding.obstacle == Obstacle::kNone ? kTesting : kBlocked, finding.entry);
 }
 
 std::vector<PairStates::Pair> PairStates::Joined() const {

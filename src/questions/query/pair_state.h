@@ -44,6 +44,7 @@ class PairStates {
     Obstacle obstacle = Obstacle::kNone;
     size_t step = 0;                      // its caller's place in the path
     const pb::Untested* entry = nullptr;  // that has the words for it
+    bool stops = false;                   // even a test that seems to be under way
   };
 
   const pb::OpenTest* TestOf(ServiceId from, ServiceId to) const;

@@ -65,7 +65,12 @@ TEST_F(States, AnOpenTestShowsItsWeakestStep) {
   test.set_seconds_left(300);
   EXPECT_EQ(State("web", "ledger").summary(),
             "Being tested: 3 holds at orders -> ledger, evidence 7 of 13, about 5 minutes to go.");
+  test.set_obstacle("few-holds");
   EXPECT_THAT(State("web", "ledger").remedy(), HasSubstr("ripplemap test web ledger"));
+  test.set_obstacle("rare");
+  AddTest("orders", "ledger", "parallel-call");
+  EXPECT_EQ(Brief("web", "ledger"), "testing parallel-call orders>ledger");
+  test.clear_seconds_left();
   test.set_step(1);
   test.set_obstacle("no-holds");
   EXPECT_EQ(Brief("web", "ledger"), "blocked no-holds web>orders");

@@ -17,7 +17,7 @@ struct Words {
 };
 
 constexpr std::string_view kTryElsewhere =
-    "Holds of 3 ms can't settle it. Assume that it waits, or slow {1} down in a test environment.";
+    "Holds of 3 ms can't settle it. Assume that it waits, or try a longer delay in a test environment.";
 
 Words WordsFor(Obstacle obstacle) {
   switch (obstacle) {
@@ -43,8 +43,20 @@ Words WordsFor(Obstacle obstacle) {
     case Obstacle::kPush:
       return {"what {0} sends after the reply of {1} is not shown to answer a request",
               "If it is a push, no answer waits. If not, slow {1} down in a test environment."};
+    case Obstacle::kTimer:
+      return {
+          "{0} answers well after the reply of {1}, and a timer further down may cut a delay short before "
+          "then",
+          kTryElsewhere};
+    case Obstacle::kShortHolds:
+      return {"the calls from {0} to {1} overlap on one connection, where holds are too short to tell",
+              "Have {0} use a connection for each call at a time, or slow {1} down in a test environment."};
+    case Obstacle::kFewHolds:
+      return {"the budget allows few holds on the replies of {1} to {0}",
+              "A few busy connections earn little. If each message is a whole request, set the "
+              "`longest_request` of {1} under 100 ms. A host with late timers also makes fewer."};
     case Obstacle::kRare:
-      return {"too few requests that holds can test take this path",
+      return {"few requests that holds can test take this path",
               "Send about 500 such requests while `ripplemap test` runs."};
     case Obstacle::kNoHolds:
       return {
@@ -85,11 +97,12 @@ Words WordsFor(Obstacle obstacle) {
 std::string Progress(const pb::PairState& state) {
   if (!state.has_seconds_left())
     return "Being tested: the kernels are looking for requests that take this path.";
-  const std::string step =
-      state.path_size() > 2 ? fmt::format(" at {} -> {}", state.caller(), state.callee()) : "";
-  return fmt::format("Being tested: {}{}, evidence {:.0f} of {:.0f}, about {} to go.",
-                     Count(state.holds(), "hold"), step, state.statistic() + 0.0, state.threshold(),
-                     RoughTime(state.seconds_left()));
+  const bool names_step = state.path_size() > 2 && state.reason().empty();
+  return fmt::format("Being tested: {}{}, evidence {:.0f} of {:.0f}, about {} to go.{}",
+                     Count(state.holds(), "hold"),
+                     names_step ? fmt::format(" at {} -> {}", state.caller(), state.callee()) : "",
+                     state.statistic() + 0.0, state.threshold(), RoughTime(state.seconds_left()),
+                     state.reason().empty() ? "" : fmt::format(" It is slow because {}.", state.reason()));
 }
 
 std::string Summary(const pb::PairState& state) {
@@ -120,9 +133,13 @@ void AddWords(const pb::Untested* entry, pb::PairState& state) {
     state.set_reason(fmt::format(fmt::runtime(words.reason), state.caller(), state.callee()));
     state.set_remedy(fmt::format(fmt::runtime(words.remedy), state.caller(), state.callee()));
   }
-  constexpr double kSlowSeconds = 120;
-  if (state.state() == kTesting && !state.asked() && state.seconds_left() > kSlowSeconds)
-    state.set_remedy(fmt::format("`ripplemap test {} {}` puts it first.", state.from(), state.to()));
+  // Only more holds help a test that goes on.
+  const Obstacle obstacle = ObstacleNamed(state.obstacle());
+  if (state.state() == kTesting && obstacle != Obstacle::kRare && obstacle != Obstacle::kFewHolds)
+    state.clear_remedy();
+  if (state.state() == kTesting && obstacle == Obstacle::kFewHolds && !state.asked())
+    state.mutable_remedy()->insert(
+        0, fmt::format("`ripplemap test {} {}` puts it first. ", state.from(), state.to()));
   state.set_summary(Summary(state));
 }
 

@@ -29,7 +29,7 @@ namespace {
 
 // It rises with each change of what is saved, or of what that means. Tests can be made again, so no release
 // reads another's.
-constexpr uint32_t kLayout = 26;
+constexpr uint32_t kLayout = 27;
 
 void CountLosses(const pb::Tally& bets, int64_t& lost) {
   const Tally tally(bets);

@@ -36,6 +36,15 @@ std::set<ServiceId> CallersBetween(ServiceId from, ServiceId to, const CallGraph
   return between;
 }
 
+// Whether trials have just been made on the replies at the test's upper step.
+bool IsTried(ServiceId top, const Steps::Progress& test, const OpenTests::Sources& sources) {
+  constexpr Micros kLately = 90 * kSecond;
+  const auto& links =
+      sources.calls.node(test.step < test.through.size() ? test.through[test.step] : top).callees;
+  const auto link = links.find(test.through[test.step - 1]);
+  return link != links.end() && link->second.tried > sources.now - kLately;
+}
+
 }  // namespace
 
 bool OpenTests::FollowPolicy(const pb::Policy& policy, const Catalog& catalog, Micros now) {
@@ -85,7 +94,7 @@ void OpenTests::Review(const Sources& sources, const std::map<ServiceId, Steps*>
                                .asked = asked[id],
                                .is_exempt = is_exempt};
     if (!unfollowed_.contains(id)) steps->AddNeeds(market, needs);
-    NoteProgress(id, steps->OpenTests(market), sources.now);
+    NoteProgress(id, steps->OpenTests(market), sources);
   }
   for (auto& [caller, callees] : needs) {
     for (auto& [callee, need] : callees)
@@ -96,12 +105,19 @@ void OpenTests::Review(const Sources& sources, const std::map<ServiceId, Steps*>
   for (const auto& [caller, callees] : std::exchange(needs_, std::move(needs))) newly_briefed_.insert(caller);
 }
 
-void OpenTests::NoteProgress(ServiceId id, std::vector<Steps::Progress> tests, Micros now) {
-  for (Steps::Progress& test : tests) {
-    if (paused_ && (test.obstacle == Obstacle::kNone || test.obstacle >= Obstacle::kRare))
-      test.obstacle = Obstacle::kPaused;
-  }
+void OpenTests::NoteProgress(ServiceId id, std::vector<Steps::Progress> tests, const Sources& sources) {
+  const Micros now = sources.now;
   Listed& listed = listed_[id];
+  for (Steps::Progress& test : tests) {
+    if (paused_ &&
+        (test.obstacle == Obstacle::kNone || test.obstacle >= Obstacle::kRare || test.seconds_left > 0))
+      test = {.origin = test.origin, .through = test.through, .obstacle = Obstacle::kPaused};
+    if (test.obstacle != Obstacle::kNoHolds || test.step == 0) continue;
+    // An upper step's trials make no bets if a timer below it is due too soon. Then they soon stop.
+    const auto before = std::ranges::find(listed.tests, test.origin, &Steps::Progress::origin);
+    if (IsTried(id, test, sources) || (before != listed.tests.end() && before->obstacle == Obstacle::kTimer))
+      test.obstacle = Obstacle::kTimer;
+  }
   const auto is_alike = [](const Steps::Progress& a, const Steps::Progress& b) {
     return a.asked || b.asked ? a == b : a.origin == b.origin && a.obstacle == b.obstacle;
   };
@@ -139,8 +155,7 @@ void OpenTests::List(const Catalog& catalog, ServiceId from, pb::Map& map) const
     test.set_holds(progress.holds);
     test.set_statistic(progress.statistic);
     test.set_threshold(std::ceil(threshold_));
-    if (progress.seconds_left > 0 && progress.obstacle == Obstacle::kNone)
-      test.set_seconds_left(std::round(progress.seconds_left));
+    if (progress.seconds_left > 0) test.set_seconds_left(std::round(progress.seconds_left));
     test.set_obstacle(std::string(NameOf(progress.obstacle)));
     test.set_requests_per_s(Rounded(progress.ways_per_s));
     test.set_asked(progress.asked);

@@ -47,7 +47,7 @@ class OpenTests {
     Micros told = 0;
   };
 
-  void NoteProgress(ServiceId id, std::vector<Steps::Progress> tests, Micros now);
+  void NoteProgress(ServiceId id, std::vector<Steps::Progress> tests, const Sources& sources);
 
   Shard shard_;
   bool paused_ = false;
