@@ -33,10 +33,6 @@ constexpr int kFrameBytes = 1 << 20;
 // but for gRPC's backup poller. At its default of 5 s each handshake would time out. gRPC reads this at its
 // start.
 [[maybe_unused]] const int kBackupPollSet = setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "100", 1);
-// Otherwise gRPC 1.51 sends a packet of its own to widen the window for every message that is awaited, which
-// doubles the packets of a heartbeat.
-[[maybe_unused]] const int kFlowControlSet = setenv("GRPC_EXPERIMENTS", "flow_control_fixes", 1);
-
 void PrepareGrpc() {
   // Debian builds Abseil with its deadlock detector on, which makes every lock in gRPC take a global one.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
