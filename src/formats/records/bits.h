@@ -95,10 +95,9 @@ class BitReader {
   explicit BitReader(std::string_view bytes) : bytes_(bytes) {}
 
   uint64_t Get(unsigned width) {
-    if (width > kPeekBits) return GetWide(width);
-    const uint64_t value = Peek() & ((uint64_t{1} << width) - 1);
-    Skip(width);
-    return value;
+    if (width > kPeekBits) [[unlikely]]
+      return GetWide(width);
+    return GetNarrow(width);
   }
 
   uint64_t GetNumber() { return Get(Get(7)); }
@@ -144,10 +143,16 @@ class BitReader {
     position_ += width;
   }
 
+  uint64_t GetNarrow(unsigned width) {
+    const uint64_t value = Peek() & ((uint64_t{1} << width) - 1);
+    Skip(width);
+    return value;
+  }
+
   uint64_t GetWide(unsigned width) {
     if (width > 64) throw Error("a batch has a number of {} bits", width);
-    const uint64_t low = Get(32);
-    return low | Get(width - 32) << 32;
+    const uint64_t low = GetNarrow(32);
+    return low | GetNarrow(width - 32) << 32;
   }
 
   std::string_view bytes_;

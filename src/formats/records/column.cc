@@ -31,13 +31,22 @@ void PutAdaptive(const Column& column, BitWriter::Pen& out) {
     const unsigned width = low_bits + (value != 0);
     const unsigned code = std::min(Zigzag(static_cast<int>(width) - expected.get()), kEscape);
     const unsigned escape = -static_cast<unsigned>(code == kEscape);  // a branch here would often be missed
-    out.Put(1U << code | (width << (kEscape + 1) & escape), code + 1 + (kWidthBits & escape));
-    out.Put(value & ((uint64_t{1} << low_bits) - 1), low_bits);
+    const uint64_t prefix = 1U << code | (width << (kEscape + 1) & escape);
+    const unsigned prefix_bits = code + 1 + (kWidthBits & escape);
+    const uint64_t low = value & ((uint64_t{1} << low_bits) - 1);
+    if (prefix_bits + low_bits <= 64) [[likely]] {
+      out.Put(prefix | low << prefix_bits, prefix_bits + low_bits);
+    } else {
+      out.Put(prefix, prefix_bits);
+      out.Put(low, low_bits);
+    }
     expected.Update(width);
   }
 }
 
-void GetAdaptive(BitReader& in, Column& column) {
+// It reads through a copy, which can stay in registers, since no store to the column can change it.
+[[gnu::flatten]] void GetAdaptive(BitReader& bits, Column& column) {
+  BitReader in = bits;
   ExpectedWidth expected;
   for (uint64_t& value : column) {
     const unsigned code = in.GetUnary();
@@ -46,6 +55,14 @@ void GetAdaptive(BitReader& in, Column& column) {
     value = width == 0 ? 0 : uint64_t{1} << (width - 1) | in.Get(width - 1);
     expected.Update(width);
   }
+  bits = in;
+}
+
+[[gnu::flatten]] void GetFixed(BitReader& bits, uint64_t least, unsigned width, Column& column) {
+  if (width == 0) return void(std::ranges::fill(column, least));
+  BitReader in = bits;
+  for (uint64_t& value : column) value = least + in.Get(width);
+  bits = in;
 }
 
 }  // namespace
@@ -121,7 +138,7 @@ Column ColumnReader::Get(size_t length, bool may_have_unit) {
     for (uint64_t& value : column) value *= least;
     return column;
   }
-  for (uint64_t& value : column) value = least + bits_.Get(width);
+  GetFixed(bits_, least, width, column);
   return column;
 }
 

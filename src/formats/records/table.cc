@@ -158,7 +158,7 @@ Table DecodeTable(std::string_view bytes, size_t count, BatchFormat format) {
   return table;
 }
 
-std::string RoundTimes(std::string_view bytes, size_t count) {
+std::string ThinTable(std::string_view bytes, size_t count, bool drops_extras) {
   if (count == 0) return {};
   ColumnReader in(bytes);
   const std::vector<Table::Group> groups = GetGroups(in, count);
@@ -181,6 +181,16 @@ std::string RoundTimes(std::string_view bytes, size_t count) {
   out.PutInUnits(first_times, kMillisecond);
   out.Put(first_ports);
   out.PutInUnits(steps, kMillisecond);
+  if (drops_extras) {
+    const size_t ports = in.position();
+    in.Get(steps.size());
+    in.Get(count);  // the values
+    const CoinCodes codes(in, count);
+    in.Get(count);  // the coins
+    out.Copy(bytes, ports, in.position());
+    in.Get(count);
+    out.Put(Column(count));
+  }
   out.Copy(bytes, in.position(), 8 * bytes.size());
   return std::move(out).Finish();
 }

@@ -46,8 +46,9 @@ std::string EncodeTable(Table table);
 Table DecodeTable(std::string_view bytes, size_t count, BatchFormat format);
 std::vector<Table::Group> DecodeGroups(std::string_view bytes, size_t count);
 
-// The same table with its times rounded down to whole milliseconds, which saves ten bits a row. Its other
-// columns are copied, and not decoded. Times from before the table's origin leave it as it is.
-std::string RoundTimes(std::string_view bytes, size_t count);
+// The same table with its times rounded down to whole milliseconds, which saves ten bits a row, and if asked
+// with 0 for each `extra`. Its other columns are copied. Times from before the table's origin leave it as it
+// is.
+std::string ThinTable(std::string_view bytes, size_t count, bool drops_extras);
 
 }  // namespace ripplemap

@@ -17,11 +17,8 @@ constexpr std::string_view kThinned = "\xc8\x3e\x01";
 // No query prints a trial's name.
 std::string ThinReplyTables(std::string_view bytes) {
   std::string tables;
-  for (const auto& [client, stored] : RepliesByClient(bytes)) {
-    Table table = DecodeTable(stored.bytes, stored.count, stored.format);
-    for (Table::Entry& entry : table.entries) entry.extra = 0;
-    tables += WithReplyLabel(client, stored.count, RoundTimes(EncodeTable(std::move(table)), stored.count));
-  }
+  for (const auto& [client, table] : RepliesByClient(bytes))
+    tables += WithReplyLabel(client, table.count, ThinTable(table.bytes, table.count, /*drops_extras=*/true));
   return tables;
 }
 
@@ -44,7 +41,7 @@ std::optional<std::string> ThinBatch(std::string_view bytes) {
     records.counts.messages += MessageCount(channel);
   }
   records.channel_table = EncodeChannels(table.channels);
-  records.flow_table = RoundTimes(records.flow_table, summary.flows);
+  records.flow_table = ThinTable(records.flow_table, summary.flows, /*drops_extras=*/false);
   records.reply_tables = ThinReplyTables(bytes);
   records.trace_table.clear();
   records.notes = kThinned;

@@ -70,6 +70,8 @@ TEST(ThinnedBatch, IsSmallAndGivesTheSameLinesToTheMillisecondAndTheSameSumsAndC
   EXPECT_EQ(read(thin, 1), read(bytes, kMillisecond));
   EXPECT_NE(read(thin, 1), read(bytes, 1));
   EXPECT_THAT(std::get<2>(read(thin, 1)), testing::HasSubstr("udp: true"));
+  EXPECT_THAT(DecodeBatch(thin).replies, testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(DecodeBatch(thin).replies, testing::Each(testing::Field(&ReplyRecord::name, 0)));
   EXPECT_TRUE(IsThinned(DecodeBatch(thin)));
   EXPECT_FALSE(IsThinned(DecodeBatch(bytes)));
 }
