@@ -89,7 +89,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                {.state = [this](const pb::StateRequest& request) { return Answer(request); },
                 .caught_up = [this] { return CaughtUp(); },
                 .sharers = [this] { return view_.sharers(); },
-                .on_plans = [this] { writes_->RelayPlans(); },
+                .on_plans = [this] { RelayPlans(); },
                 .raise_watermark = [this](const pb::Watermark& news) { return watermark_.Raise(news); },
                 .on_caller = [this](const auto& caller) { view_.NoteCaller(caller, clock_.Steady()); }}),
       sums_(MakeSumService(disk, store_, ledger_, service_.badge(), [this] { return CaughtUp(); })),
@@ -181,6 +181,14 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.set_now(clock_.Now());
   state.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   return state;
+}
+
+// Joining all the new plans would keep the event loop from the agents' records, so the caller's thread does
+// it.
+void Collector::RelayPlans() {
+  const pb::CollectorState::Hosts hosts = agents_.ServedHosts();
+  for (const std::string& host : hosts.names()) plans_.For(host);
+  writes_->RelayPlans();
 }
 
 // By the time that decides what expires, if it is known.

@@ -54,6 +54,7 @@ class Collector {
   bool CaughtUp() const { return view_.RestoredFor(store_.epoch()); }
   pb::CollectorState Answer(const pb::StateRequest& request);
   Micros Reprieve(SegmentId segment) const;
+  void RelayPlans();
   void PublishMetrics();
 
   const std::string name_;
