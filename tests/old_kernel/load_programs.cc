@@ -34,28 +34,33 @@ void FollowARequest() {
     char byte = 0;
     CheckSystem(read(end.get(), &byte, 1), "receiving");
   };
+  constexpr int kRequests = 20;
+  // The client and the callee have a process of their own, or the callee's pauses would be the handler's
+  // timers.
+  if (CheckSystem(fork(), "forking") == 0) {
+    for (int i = 0; i < kRequests; ++i) {
+      send(request[0]);
+      receive(call[1]);
+      pause();
+      send(call[1]);
+      receive(request[0]);
+    }
+    _exit(0);
+  }
   Follower follower;
   follower.Follow(std::array{ListProcesses().self}, UINT32_MAX);
   while (follower.counts().events == 0) {
     follower.Poll();
     pause();
   }
-  constexpr int kRequests = 20;
-  const std::jthread handler([&] {
+  std::thread([&] {
     for (int i = 0; i < kRequests; ++i) {
       receive(request[1]);
       send(call[0]);
       receive(call[0]);
       send(request[1]);
     }
-  });
-  for (int i = 0; i < kRequests; ++i) {
-    send(request[0]);
-    receive(call[1]);
-    pause();
-    send(call[1]);
-    receive(request[0]);
-  }
+  }).join();
   follower.Poll();
   const auto released = std::ranges::count_if(follower.Take(INT64_MAX), [](const TimedTrace& trace) {
     return trace.row.request == Carrier::kNetwork && trace.row.witness == Witness::kReleased;
