@@ -31,6 +31,7 @@ WORK = [
     Cell("parallel-5", "parallel", 5, 25, (2, 12), (2, 12)),
 ]
 BESIDE = [Cell("beside-10", "beside", 10, 20)]
+PAD = Cell("padded", "pad", 0, 25, awaited="B")
 TRUE = WAITS + WORK + BESIDE
 
 
@@ -84,7 +85,7 @@ TO_PHP = (
 )
 VARNISH = "varnishd -F -j none -n /run/varnish -a 127.0.0.1:8000 -f /run/apps/varnish.vcl -s malloc,16m -t 0"
 RUNTIMES = {
-    "java-threads": Runtime([f"{JAVA} threads"], TRUE + no_wait("timer reuse combine single hidden any") + WATCHDOG, JAVAC),
+    "java-threads": Runtime([f"{JAVA} threads"], TRUE + no_wait("timer reuse combine single hidden any") + WATCHDOG + [PAD], JAVAC),
     # With the collector and the statistics that a JVM has by default.
     "java-default": Runtime([f"{JAVA} threads".replace(LEAN_JVM, "-XX:+UseG1GC -XX:+PerfDisableSharedMem")], TRUE, JAVAC),
     "java-sync": Runtime([f"{JAVA} sync"], TRUE + no_wait("forget timer reuse combine single any"), JAVAC),

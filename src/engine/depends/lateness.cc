@@ -10,9 +10,10 @@ namespace ripplemap {
 namespace {
 
 constexpr uint64_t kAddedBetweenSummaries = 8;
-// A verdict is wrong at most once in this many tests. Few calls absorb a delay, so that takes more evidence.
-constexpr float kOddsToPass = 10;
-constexpr float kOddsToAbsorb = 100;
+// A verdict is wrong at most once in this many tests. That bound is reached only where the times vary by much more
+// than a hold, and few calls absorb a delay, so there that verdict takes more evidence.
+constexpr float kOdds = 10;
+constexpr float kOddsToAbsorbInNoise = 100;
 constexpr float kMostMarks = 32;
 
 float MeanOf(std::span<const float> logs) {
@@ -55,7 +56,7 @@ void Lateness::AddMark(Times times, float held_us) {
     absorbing_[i] += std::log1p(-kStakes[i] * vote);
   }
   ++marks_;
-  absorbs_ = MeanOf(absorbing_) >= (absorbs_ ? 1 : kOddsToAbsorb);
+  absorbs_ = MeanOf(absorbing_) >= (absorbs_ ? 1 : IsSharp() ? kOdds : kOddsToAbsorbInNoise);
 }
 
 void Lateness::Fade() {
@@ -64,11 +65,12 @@ void Lateness::Fade() {
   for (float& wealth : absorbing_) wealth /= 2;
 }
 
-bool Lateness::Passes() const { return MeanOf(passing_) >= kOddsToPass; }
+bool Lateness::Passes() const { return MeanOf(passing_) >= kOdds; }
+
+bool Lateness::IsSharp() const { return spread_ < static_cast<float>(kLongestHoldUs); }
 
 bool Lateness::IsUndecided() const {
-  return marks_ < kMostMarks && spread_ < static_cast<float>(kLongestHoldUs) && !Passes() &&
-         MeanOf(absorbing_) < kOddsToAbsorb;
+  return marks_ < kMostMarks && IsSharp() && !Passes() && MeanOf(absorbing_) < kOdds;
 }
 
 }  // namespace ripplemap

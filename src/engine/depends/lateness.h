@@ -40,6 +40,7 @@ class Lateness {
   using Wealth = std::array<float, kStakes.size()>;  // logs
 
   void Summarize();
+  bool IsSharp() const;
 
   std::array<Times, kKept> unheld_{};
   uint64_t added_ = 0;
