@@ -88,7 +88,8 @@ void Steps::Retry(ServiceId origin, double threshold, Micros now) {
   if (found == origins_.end()) return;
   found->second.found = now;
   for (auto& [through, chain] : found->second.chains) {
-    if (chain.IsLost(threshold, now) || !chain.HasBets()) chain.BeginAgain(now);
+    const bool is_idle = !chain.HasBets() && now - chain.began > kLongestUntried;
+    if (chain.IsLost(threshold, now) || is_idle) chain.BeginAgain(now);
   }
 }
 

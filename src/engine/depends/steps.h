@@ -75,7 +75,7 @@ class Steps {
   // The origin's tests end, and none opens until Restart().
   void Settle(ServiceId origin);
   void Restart(ServiceId origin);
-  // Those of the origin's tests that are lost, or have had no bet, begin again now.
+  // Those of the origin's tests that are lost, or have long had no bet, begin again now.
   void Retry(ServiceId origin, double threshold, Micros now);
 
   // Those that have tests, in rising order.

@@ -126,17 +126,19 @@ void FollowPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
   // A call over a Unix socket has a row only if its server is followed too.
   std::map<Identity, uint32_t> periods;
   std::vector<std::pair<Identity, uint32_t>> pending;
-  for (const auto& [identity, known] : owners_) {
+  const auto is_unfollowed = [&](const Identity& owner) {
+    return std::ranges::find_first_of(owner.first, briefing.unfollowed()) != owner.first.end();
+  };
+  for (auto& [identity, known] : owners_) {
+    // Its chains have yet to be found when the pause or the exemption ends.
+    for (auto& [callee, seen] : known.callees) seen.first = is_unfollowed(identity) ? now_ : seen.first;
     if (const uint32_t period = PeriodOf(identity, known, tested)) pending.emplace_back(identity, period);
   }
   while (!pending.empty()) {
     const auto [identity, period] = pending.back();
     pending.pop_back();
     const auto known = owners_.find(identity);
-    const auto is_unfollowed = [&](ServiceId id) {
-      return std::ranges::count(briefing.unfollowed(), id) > 0;
-    };
-    if (std::ranges::any_of(identity.first, is_unfollowed)) continue;
+    if (is_unfollowed(identity)) continue;
     if (known == owners_.end() || (periods.contains(identity) && periods[identity] <= period)) continue;
     periods[identity] = period;
     for (const auto& [server, seen] : known->second.unix_servers) pending.emplace_back(server, period);

@@ -52,6 +52,18 @@ class Following : public testing::Test {
   SpanId now_ = 1000;
 };
 
+TEST_F(Following, NobodyIsFollowedDuringAPauseAndAllCallersAreAfterIt) {
+  briefing_.add_unfollowed(kApp);
+  briefing_.add_unfollowed(kProxy);
+  WishForMarks();
+  Run(2 * FollowPlanner::kYouthOfCall, 100, /*over_unix=*/true);
+  EXPECT_THAT(Looks(), testing::IsEmpty());
+  briefing_.Clear();
+  wishes_.Clear();
+  Run(1);
+  EXPECT_THAT(Looks(), testing::Contains(Pair(2, 16)));
+}
+
 TEST_F(Following, ACallerIsFollowedAlwaysOnlyWhileItsCallIsNewOrHeld) {
   Run(1);
   EXPECT_THAT(Looks(), ElementsAre(Pair(2, 16)));
