@@ -1,3 +1,4 @@
+pkg_check_modules(tcmalloc REQUIRED IMPORTED_TARGET libtcmalloc_minimal)
 ripple_program(ripplemap DEPS
   agent
   api
@@ -12,4 +13,5 @@ ripple_program(ripplemap DEPS
   netflow_decode
   node
   verify
+  PkgConfig::tcmalloc
 )

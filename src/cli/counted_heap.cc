@@ -1,4 +1,4 @@
-// Counts what each request takes of the heap. The library's other forms of these operators call these.
+// Counts what each request takes of the heap. tcmalloc has each form of these operators, so each is replaced.
 #include <malloc.h>
 
 #include <algorithm>
@@ -21,3 +21,14 @@ void operator delete(void* block) noexcept {
 }
 
 void operator delete(void* block, size_t /*bytes*/) noexcept { operator delete(block); }
+void* operator new[](size_t bytes) { return operator new(bytes); }
+void operator delete[](void* block) noexcept { operator delete(block); }
+void operator delete[](void* block, size_t /*bytes*/) noexcept { operator delete(block); }
+
+void* operator new(size_t bytes, const std::nothrow_t& /*tag*/) noexcept try {
+  return operator new(bytes);
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
+
+void* operator new[](size_t bytes, const std::nothrow_t& tag) noexcept { return operator new(bytes, tag); }

@@ -1,9 +1,12 @@
+#include <gperftools/malloc_extension.h>
+
 #include <CLI/App.hpp>
 #include <memory>
 #include <string>
 
 #include "plumbing/base/error.h"
 #include "plumbing/node/node.h"
+#include "plumbing/tasks/repeater.h"
 #include "roles/agent/agent.h"
 #include "roles/collector/server/collector.h"
 #include "roles/controller/server/run.h"
@@ -14,6 +17,9 @@ namespace ripplemap {
 namespace {
 
 void RunRole(const Node& node) {
+  // Otherwise a node keeps the room that its largest backlog or map has needed.
+  const Repeater releaser(kMinute,
+                          [](const std::stop_token&) { MallocExtension::instance()->ReleaseFreeMemory(); });
   switch (node.config.role_case()) {
     case pb::Config::kAgent:
       return RunAgent(node);

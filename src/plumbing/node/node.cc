@@ -11,7 +11,6 @@
 #include "plumbing/config/config.h"
 #include "plumbing/metrics/metrics_server.h"
 #include "plumbing/node/check_ins.h"
-#include "plumbing/node/free_memory.h"
 #include "plumbing/node/overdue_waits.h"
 #include "plumbing/pki/revocations.h"
 #include "plumbing/rpc/notice_board.h"
@@ -83,8 +82,6 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
   const std::stop_callback on_signal(StopOnSignal(), [&] { stop.request_stop(); });
   pb::Config config = LoadConfig(config_file);
   if (config.has_client()) throw Error("{}: client: a client's config starts no node", config_file.native());
-  // An agent's threads that end holds must not wait for an arena, and its work stays on the same threads.
-  if (!config.has_agent()) LimitFreeMemory();
   Keyring keyring(config);
   RecallRenewals(config, keyring);
   const Credentials credentials = OwnCredentials(config_file, config, keyring);

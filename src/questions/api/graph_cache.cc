@@ -1,7 +1,5 @@
 #include "questions/api/graph_cache.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 
 #include "plumbing/base/clock.h"
@@ -70,7 +68,6 @@ std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
     RequestScope::Check();
     SleepFor(kRoomPoll);
   }
-  malloc_trim(0);  // or each thread's arena keeps the room of the last version that it loaded
   return Find(version);
 }
 

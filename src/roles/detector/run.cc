@@ -1,6 +1,5 @@
 #include "roles/detector/run.h"
 
-#include <malloc.h>
 #include <tbb/global_control.h>
 #include <tbb/info.h>
 
@@ -132,8 +131,6 @@ class Detector {
 void RunDetector(const Node& node) {
   node.metrics.SetProblem(kLeaderPart, "not found yet");
   const Detector detector(node);
-  // Each thread's arena would otherwise keep the room of the largest span that it ever analysed.
-  const Repeater trimmer(kMinute, [](const std::stop_token&) { malloc_trim(0); });
   node.Started();
   WaitForStop(node.stop);
 }

@@ -1,7 +1,5 @@
 #include "roles/collector/server/collector.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -17,8 +15,6 @@ namespace {
 constexpr size_t kPaddingBytes = 9000;  // fills a jumbo frame
 // With gRPC's two, most of the reads that detectors make at once would each start and end a thread.
 constexpr int kIdleThreads = 48;
-// Batches pass through in bursts, and memory that went back to the system in between costs a fault a page.
-constexpr int kKeptFreeBytes = 32 << 20;
 
 const CollectorSet& CheckPeers(const CollectorSet& peers) {
   if (peers.empty()) throw Error("collectors: a site needs at least two, as each record is stored twice");
@@ -226,7 +222,6 @@ void Collector::PublishMetrics() {
 }
 
 void RunCollector(const Node& node) {
-  mallopt(M_TRIM_THRESHOLD, kKeptFreeBytes);
   const Collector::Options options = OptionsFrom(node);
   const auto folder = std::filesystem::path(node.config.data_dir()) / "flows";
   const std::unique_ptr<Disk> disk = OpenSiteFolder(folder, node.config.site(), options.peers);

@@ -1,7 +1,5 @@
 #include "roles/collector/server/upkeep.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -23,7 +21,6 @@ constexpr SpanId kNewSpans = 3;
 // Agents and second copies leave a failed collector without waiting for that.
 constexpr size_t kPeersPerPeriod = 2;
 constexpr size_t kMostPeriodsPerLook = 10;
-constexpr Micros kTrimPeriod = kMinute;
 constexpr Micros kScrubPeriod = kHour;
 constexpr size_t kScrubBytesPerSecond = 64 * kMebibyte;
 
@@ -53,8 +50,6 @@ Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>
   tasks_.emplace_back(kGenerationPeriod, [this](const std::stop_token&) {
     parts_.view.NoteStored(parts_.store.counters().batches, parts_.store.epoch());
   });
-  // Otherwise malloc keeps what the largest backlog so far has needed.
-  tasks_.emplace_back(kTrimPeriod, [](const std::stop_token&) { malloc_trim(0); });
   tasks_.emplace_back(kScrubPeriod, [this](const std::stop_token& stop) { Scrub(stop); });
 }
 

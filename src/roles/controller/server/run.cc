@@ -1,7 +1,5 @@
 #include "roles/controller/server/run.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 
 #include "formats/catalog_file/catalog_file.h"
@@ -26,7 +24,6 @@ namespace controller {
 namespace {
 
 constexpr uint32_t kMostShards = 64;
-constexpr Micros kTrimPause = 30 * kSecond;
 
 Founding Found(const pb::ControllerConfig& config) {
   return {config.catalog().empty() ? pb::Catalog() : LoadCatalogFile(config.catalog()),
@@ -122,8 +119,6 @@ void Run(const Node& node) {
   const Repeater api_watch(kSecond, [&](const std::stop_token&) {
     if (http) node.metrics.SetProblem("api", http->Problem());
   });
-  // Each thread's arena would otherwise keep the room of the largest map that was ever parsed in it.
-  const Repeater trimmer(kTrimPause, [](const std::stop_token&) { malloc_trim(0); });
   node.Started();
   WaitForStop(node.stop);
 }
