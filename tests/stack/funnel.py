@@ -144,8 +144,9 @@ class Funnel:
         }
 
     def _judge(self, state: dict[str, Any]) -> str:
-        """Of a pair that suffers. An obstacle is true if the description has it at the very call that is named."""
-        steps = list(pairwise(state["path"])) if state["obstacle"] == "rare" else [(state["caller"], state["callee"])]
+        """Of a pair that suffers. An obstacle is true if the description has it at the named call."""
+        named = [(state["caller"], state["callee"])]
+        steps = list(pairwise(state["path"])) if state["obstacle"] == "rare" else named
         if state["state"] not in ("testing", "blocked"):
             is_true = False
         elif state["obstacle"] in ("no-holds", "few-holds"):
@@ -156,7 +157,8 @@ class Funnel:
             is_true = any(words in one for words in BORNE_OUT_BY.get(state["obstacle"], []) for one in known)
         if is_true:
             return "true obstacle"
-        return "gaining evidence" if state["state"] == "testing" and state["statistic"] > 0 else "not borne out"
+        is_gaining = state["state"] == "testing" and state["statistic"] > 0
+        return "gaining evidence" if is_gaining else "not borne out"
 
     def _missed(self, pair: Pair, rows: dict[str, set[Pair]]) -> dict[str, Any]:
         state = self._ask("why", *pair)["state"]
