@@ -22,7 +22,9 @@ constexpr double kNoProof = 5;
 
 class Analyzing : public testing::Test {
  protected:
-  pb::HostReport Analyze(HostSpan span) { return analyzer_.Analyze(catalog_, briefing_, std::move(span)); }
+  pb::HostReport Analyze(HostSpan span) {
+    return analyzer_.Analyze(catalog_, briefing_, std::move(span), share_);
+  }
 
   // The highest statistic that any one test of each claim reaches.
   std::map<ClaimKey, double> Run(int spans) {
@@ -46,9 +48,29 @@ class Analyzing : public testing::Test {
   pb::Briefing briefing_;
   pb::Wishes wishes_;
   HostAnalyzer analyzer_;
+  double share_ = 1;
 };
 
 TEST_F(Analyzing, HeldRequestsProveACall) { EXPECT_GT(Run(4)[kCall], kProof); }
+
+TEST_F(Analyzing, WithAShareOfTheWorkTestsTakeTurnsAndAllThatIsCountedStaysWhole) {
+  share_ = 0.25;
+  HostAnalyzer unshared;
+  int turns = 0;
+  for (int i = 0; i < 200; ++i) {
+    const HostSpan span = traffic_.Next();
+    pb::HostReport whole = unshared.Analyze(catalog_, briefing_, span);
+    pb::HostReport shared = Analyze(span);
+    turns += shared.evidence().empty() ? 0 : 1;
+    for (pb::HostReport* report : {&whole, &shared}) {
+      report->clear_evidence();
+      report->clear_wishes();
+    }
+    ASSERT_EQ(shared.DebugString(), whole.DebugString());
+  }
+  EXPECT_NEAR(turns, 50, 20);
+  EXPECT_GT(Run(16)[kCall], kProof);
+}
 
 TEST_F(Analyzing, AHotHostGivesTheSameReportsOnManyThreadsAsOnOne) {
   traffic_.requests_per_s = 12'000;
