@@ -136,7 +136,8 @@ class ChainTests::Climb {
       relay.set_answered_in(span);
       for (auto& [chain, ways] : chains) {
         // No coin has a part in a name.
-        std::ranges::stable_sort(ways, {}, [](const Way& way) { return Scatter(way.answer); });
+        if (ways.size() > kMostWays)
+          std::ranges::stable_sort(ways, {}, [](const Way& way) { return Scatter(way.answer); });
         PackWays(std::span(ways).first(std::min(ways.size(), kMostWays)), *relay.add_ways());
       }
     }

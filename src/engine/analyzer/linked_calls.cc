@@ -58,6 +58,7 @@ class LinkedCalls::Join {
     replies_.reserve(rows);
     answers_.reserve(rows / 2);
     by_answer_.reserve(rows / 2);
+    first_calls_.reserve(rows / 2);
     coins_.reserve(std::min(rows, span.reply_trials.size()));
     judged_.reserve(rows);
     steps_.reserve(rows);
@@ -84,7 +85,11 @@ class LinkedCalls::Join {
       if ((*first)->request == Carrier::kNetwork) first_calls_[(*first)->answer] = (*first)->called;
       requests.emplace_back(first, end);
     }
-    for (size_t i = 0; i < requests.size(); ++i) AddAfterServers(requests, i, Way::kMostSteps);
+    for (size_t i = 0; i < requests.size(); ++i) {
+      for (const CallTrace* next : requests[std::min(i + 2, requests.size() - 1)])
+        replies_.prefetch(next->reply);
+      AddAfterServers(requests, i, Way::kMostSteps);
+    }
     for (const LinkedCall& call : judged_) Learn(call);
     for (const auto& [pair, counts] : counts_) {
       Link& link = host_.links_.at(pair);
@@ -302,8 +307,8 @@ class LinkedCalls::Join {
   const HostSpan& span_;
   const std::set<ServiceId>& sparing_;
   LinkedCalls& host_;
-  std::bitset<1 << 16>
-      named_;  // by BitOf() a name: some row may have it, so it needs a place in the next three
+  // By BitOf() a name: some row may have it, so it needs a place in the next three.
+  std::bitset<1 << 16> named_;
   absl::flat_hash_map<uint32_t, Place> replies_;
   absl::flat_hash_map<uint32_t, Place> answers_;
   absl::flat_hash_map<std::pair<ServiceId, uint32_t>, Coin> coins_;
@@ -314,7 +319,7 @@ class LinkedCalls::Join {
   absl::flat_hash_set<const Channel*> keeping_;  // their connections
   FirstCalls first_calls_;
   Habit unnamed_;  // of calls to no service, which never has a margin
-  std::map<Pair, LinkCounts> counts_;
+  absl::flat_hash_map<Pair, LinkCounts> counts_;
   std::vector<LinkedCall> judged_;
   std::vector<Step> steps_;
 };

@@ -1,6 +1,7 @@
 #include "engine/depends/lateness.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <span>
 
@@ -26,7 +27,9 @@ float MeanOf(std::span<const float> logs) {
 
 void Lateness::AddUnheld(Times times) {
   unheld_[added_++ % kKept] = times;
-  if (added_ % kAddedBetweenSummaries == 0) Summarize();
+  // Summaries would be most of the work on a busy kind, so they grow rarer.
+  const uint64_t between = std::clamp(std::bit_floor(added_ / 8), kAddedBetweenSummaries, 8 * kKept);
+  if (added_ % between == 0) Summarize();
 }
 
 void Lateness::Summarize() {

@@ -20,6 +20,10 @@ bool Way::GoesOn() const {
 
 void PackWays(std::span<const Way> ways, pb::Relay::Ways& packed) {
   packed.mutable_chain()->Assign(ways.front().chain.begin(), ways.front().chain.end());
+  const auto count = static_cast<int>(ways.size());
+  for (auto* field : {packed.mutable_answers(), packed.mutable_flaws(), packed.mutable_reach_us()})
+    field->Reserve(count);
+  packed.mutable_bets()->Reserve(count * packed.chain_size());
   for (const Way& way : ways) {
     packed.add_answers(way.answer);
     packed.add_flaws(way.stops << 2 | (way.absorbed ? 2 : 0) | (way.linked ? 0 : 1));
@@ -36,6 +40,7 @@ std::vector<Way> UnpackWays(const pb::Relay::Ways& packed, size_t service_count)
       std::cmp_not_equal(packed.bets_size(), chain.size() * packed.answers_size()))
     return {};
   std::vector<Way> ways;
+  ways.reserve(packed.answers_size());
   auto cell = packed.bets().begin();
   for (int i = 0; i < packed.answers_size(); ++i) {
     Way& way = ways.emplace_back();

@@ -43,7 +43,7 @@ pb::HealthPeriod ShareOf(const pb::HealthPeriod& whole, Shard shard) {
 
 }  // namespace
 
-std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t shards) {
+std::vector<pb::HostReport> SplitReport(pb::HostReport report, uint32_t shards) {
   std::vector<pb::HostReport> parts(shards);
   for (uint32_t index = 0; index < shards; ++index) {
     pb::HostReport& part = parts[index];
@@ -67,9 +67,10 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
   }
   for (const pb::Window::Edge& edge : report.window().edges())
     *parts[HealthShardOf(edge.caller(), edge.callee(), shards)].mutable_window()->add_edges() = edge;
-  for (const pb::Evidence& evidence : report.evidence())
-    *parts[FromOf(evidence.claim()) % shards].add_evidence() = evidence;
-  for (const pb::Relay& relay : report.relays()) *parts[relay.service() % shards].add_relays() = relay;
+  for (pb::Evidence& evidence : *report.mutable_evidence())
+    *parts[FromOf(evidence.claim()) % shards].add_evidence() = std::move(evidence);
+  for (pb::Relay& relay : *report.mutable_relays())
+    *parts[relay.service() % shards].add_relays() = std::move(relay);
   for (const pb::Wish& wish : report.wishes().list())
     *parts[wish.caller() % shards].mutable_wishes()->add_list() = wish;
   return parts;

@@ -10,7 +10,7 @@
 namespace ripplemap {
 
 // What each shard needs of a report. Every part has the host and the span, and every shard must get its part.
-std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t shards);
+std::vector<pb::HostReport> SplitReport(pb::HostReport report, uint32_t shards);
 
 // From the shards' newest Briefings for one host, serialized end to end. Throws Error if they are malformed.
 pb::Briefing JoinBriefings(const std::string& bytes);

@@ -7,6 +7,6 @@
 
 namespace ripplemap::detector {
 
-pb::DividedReport DivideReport(const pb::HostReport& report, uint32_t shards);
+pb::DividedReport DivideReport(pb::HostReport report, uint32_t shards);
 
 }  // namespace ripplemap::detector

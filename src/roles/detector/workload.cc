@@ -20,14 +20,16 @@ constexpr double kNewestLoadWeight = 0.3;
 
 }  // namespace
 
-Workload::Report::Report(const pb::HostReport& report, uint32_t shards)
-    : span(report.span()), whole(report.SerializeAsString()), divided(DivideReport(report, shards)) {}
+Workload::Report::Report(pb::HostReport report, uint32_t shards)
+    : span(report.span()),
+      whole(report.SerializeAsString()),
+      divided(DivideReport(std::move(report), shards)) {}
 
 pb::DividedReport Workload::Report::DividedFor(uint32_t shards) const {
   if (std::cmp_equal(divided.shares().sizes_size(), shards)) return divided;
   pb::HostReport report;
   report.ParseFromString(whole);
-  return DivideReport(report, shards);
+  return DivideReport(std::move(report), shards);
 }
 
 void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros now) {
@@ -167,9 +169,9 @@ Workload::Host* Workload::Find(const Cursor& cursor) {
   return found == hosts_.end() || found->second.analyzer != cursor.analyzer ? nullptr : &found->second;
 }
 
-void Workload::Finish(const Cursor& cursor, const pb::HostReport& report, Portion portion, size_t records,
+void Workload::Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records,
                       Micros read_for) {
-  Report kept(report, shards_);
+  Report kept(std::move(report), shards_);
   const std::scoped_lock lock(mutex_);
   Host* const found = Find(cursor);
   if (found == nullptr) return;
@@ -177,8 +179,8 @@ void Workload::Finish(const Cursor& cursor, const pb::HostReport& report, Portio
   const double rate = static_cast<double>(records) * kSecond / kSpanLength;
   host.records_per_s = std::lerp(host.records_per_s.value_or(rate), rate, kNewestLoadWeight);
   host.read_until = clock_.Steady() + read_for;
-  host.MarkDone(cursor.site, report.span(), portion, clock_.Steady());
-  host.read[cursor.site].NoteTested(report.span());
+  host.MarkDone(cursor.site, kept.span, portion, clock_.Steady());
+  host.read[cursor.site].NoteTested(kept.span);
   host.reports.push_back(std::move(kept));
 }
 
@@ -194,7 +196,7 @@ void Workload::FinishUntested(const Cursor& cursor, SpanId span, Portion portion
   report.set_span(span);
   report.set_untested(true);
   *report.mutable_sightings() = std::move(sightings);
-  host->reports.emplace_back(report, shards_);
+  host->reports.emplace_back(std::move(report), shards_);
 }
 
 bool Workload::HasNews(const Cursor& cursor, const std::string& site, SpanId span,

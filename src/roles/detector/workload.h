@@ -70,8 +70,7 @@ class Workload {
   Micros SweptAt(const std::string& site) const;
   // The next seven are ignored if the cursor is void. `portion` is what was read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
-  void Finish(const Cursor& cursor, const pb::HostReport& report, Portion portion, size_t records,
-              Micros read_for);
+  void Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records, Micros read_for);
   // For a span that was not tested. A report goes out only if there are sightings.
   void FinishUntested(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings);
   // The same, for a span that is read out of turn, at any site.
@@ -91,7 +90,7 @@ class Workload {
  private:
   // As bytes, which take a small part of a message's memory.
   struct Report {
-    Report(const pb::HostReport& report, uint32_t shards);
+    Report(pb::HostReport report, uint32_t shards);
     pb::DividedReport DividedFor(uint32_t shards) const;
 
     SpanId span;
