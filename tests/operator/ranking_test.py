@@ -48,6 +48,8 @@ class RankingTest(PageCase):
     def setUp(self) -> None:
         super().setUp()
         estate = make_versions(1, 300, 500)[1]
+        for service in estate["catalog"]["services"][1:200]:
+            service["hosts"] = ["host-0", "host-1"]  # so that most of the first ten are no single point
         users = [{"client_address": "192.0.2.9", "to": f"service-{i}", "requests_per_s": 99 * i} for i in range(50, 58)]
         self.serve({**estate, "unexplained": estate["unexplained"] + users})
 
@@ -80,10 +82,10 @@ class RankingTest(PageCase):
         expect("--sort=callers")
         self.page.find("th a[aria-current]").click()
         expect("--sort=callers", "--reverse")
-        self.page.find("input[name=match]").send_keys("service-1", Keys.ENTER)
-        expect("--sort=callers", "--reverse", "--match=service-1")
+        self.page.find("input[name=match]").send_keys("service-2", Keys.ENTER)
+        expect("--sort=callers", "--reverse", "--match=service-2")
         self.page.find("input[type=checkbox]").click()
-        expect("--sort=callers", "--reverse", "--match=service-1", "--single-points")
+        expect("--sort=callers", "--reverse", "--match=service-2", "--single-points")
 
     def test_an_opened_group_has_a_picture_and_its_own_ranking(self) -> None:
         self.page.driver.execute_script("location.hash = arguments[0].getAttribute('href')", self.page.find('a.group[href*="team-1"]'))

@@ -26,12 +26,20 @@ void ForgetUnused(auto& cache) {
   absl::erase_if(cache, [](const auto& entry) { return entry.second.expired(); });
 }
 
-// The tables that have an entry for nearly every service.
-void SwapFigures(pb::Map& a, pb::Map& b) {
-  a.mutable_requests_per_s()->swap(*b.mutable_requests_per_s());
-  a.mutable_request_ranges()->swap(*b.mutable_request_ranges());
-  a.mutable_serving()->swap(*b.mutable_serving());
-}
+// A map's tables that have an entry for nearly every service, apart from it.
+struct Figures {
+  explicit Figures(Arena* arena) : requests_per_s(arena), request_ranges(arena), serving(arena) {}
+
+  void SwapWith(pb::Map& map) {
+    requests_per_s.swap(*map.mutable_requests_per_s());
+    request_ranges.swap(*map.mutable_request_ranges());
+    serving.swap(*map.mutable_serving());
+  }
+
+  google::protobuf::Map<std::string, double> requests_per_s;
+  google::protobuf::Map<std::string, pb::RateRange> request_ranges;
+  google::protobuf::Map<std::string, pb::Serving> serving;
+};
 
 void SilenceHosts(pb::Map& map) {
   const std::set<std::string> unheard(map.unheard_hosts().begin(), map.unheard_hosts().end());
@@ -70,7 +78,7 @@ struct MapAssembler::Section {
     for (const pb::Unexplained& entry : rest->unexplained()) {
       if (IsStray(entry, *rest)) strays.push_back(&entry);
     }
-    SwapFigures(*rest, *figures);
+    figures.SwapWith(*rest);
     const google::protobuf::Reflection& reflection = *pb::Map::GetReflection();
     std::vector<const FieldDescriptor*> fields;
     reflection.ListFields(*rest, &fields);
@@ -91,7 +99,7 @@ struct MapAssembler::Section {
 
   Arena arena;
   pb::Map* rest = Arena::CreateMessage<pb::Map>(&arena);
-  pb::Map* figures = Arena::CreateMessage<pb::Map>(&arena);  // the tables by service, which LendTo leaves out
+  Figures figures{&arena};  // LendTo leaves them out
   std::vector<std::pair<const FieldDescriptor*, google::protobuf::Message*>> listed;
   std::vector<const pb::Unexplained*> strays;
 };
@@ -184,19 +192,18 @@ std::shared_ptr<const pb::Map> MapAssembler::Assemble(const pb::StoredMap& store
   };
   // Filling these tables takes longer than all of the lists. They are filled apart, since a merge writes to
   // every table.
-  pb::Map* figures = Arena::CreateMessage<pb::Map>(&version->arena);
-  const auto gather = [&](auto* table, auto of) {
-    return [table, of, &version] {
+  Figures figures(&version->arena);
+  const auto gather = [&](auto table) {
+    return [table, &figures, &version] {
       for (const auto& section : version->sections) {
-        for (const auto& [service, figure] : std::invoke(of, *section->figures)) (*table)[service] = figure;
+        for (const auto& [service, figure] : section->figures.*table) (figures.*table)[service] = figure;
       }
     };
   };
-  SideBySide(version->sections.size() > kManySections,
-             {lend, gather(figures->mutable_requests_per_s(), &pb::Map::requests_per_s),
-              gather(figures->mutable_request_ranges(), &pb::Map::request_ranges),
-              gather(figures->mutable_serving(), &pb::Map::serving)});
-  SwapFigures(*figures, *map);
+  SideBySide(
+      version->sections.size() > kManySections,
+      {lend, gather(&Figures::requests_per_s), gather(&Figures::request_ranges), gather(&Figures::serving)});
+  figures.SwapWith(*map);
   if (!strays.empty()) {
     DropRepeatedStrays(strays, *map);
     TidyEntries(*map);

@@ -17,8 +17,11 @@ export const groupName = (name: string) => name || "(none)";
 function vertex({ name, services, entry_point_count }: Group, key: string, isService: boolean, marked: boolean, box: typeof GROUP_BOX): Vertex {
   const detail = !isService && services.length > 0 && count(services.length, "service");
   const entry = entry_point_count > 0 && (isService ? "an entry point" : count(entry_point_count, "entry point"));
+  // Pointing at a box picks out its lines.
+  const light = ({ type, target }: Event) =>
+    (target as SVGElement).ownerSVGElement!.querySelectorAll(`[data-ends~="${key}"]`).forEach((line) => line.classList.toggle("lit", type === "mouseenter"));
   const draw = (x: number, y: number) => (
-    <svg-a href={isService ? link("service", { name }) : relink({ group: name })} class={`node${isService ? "" : " group"}${marked ? " entry" : ""}`}>
+    <svg-a onmouseenter={light} onmouseleave={light} href={isService ? link("service", { name }) : relink({ group: name })} class={`node${isService ? "" : " group"}${marked ? " entry" : ""}`}>
       <title>{[groupName(name), detail, entry].filter(Boolean).join(", ")}</title>
       <rect x={x - box.width / 2} y={y - box.height / 2} width={box.width} height={box.height} rx={isService ? 6 : 14} />
       <text x={x} y={detail ? y - 8 : y}>{clip(groupName(name), box.letters)}</text>
@@ -34,7 +37,7 @@ function busiest(links: Link[], serviceCount: number): Link[] {
   const isInner = ({ from, to }: Link) => Number(Math.max(from, to) < serviceCount);
   const sorted = [...links].sort((a, b) => isInner(b) - isInner(a) || b.calls_per_s - a.calls_per_s);
   const isFirst = (call: Link, end: "from" | "to") => sorted.find((other) => other[end] === call[end]) === call;
-  return sorted.filter((call, i) => (isInner(call) && i < MOST_LINES) || isFirst(call, "from") || isFirst(call, "to"));
+  return sorted.filter((call, i) => (isInner(call) && i < MOST_LINES / 3) || isFirst(call, "from") || isFirst(call, "to"));
 }
 
 const isOptional = ({ edges, seen, declared, optional }: Link) => optional === edges + seen + declared;
@@ -47,15 +50,18 @@ function describe({ edges, waits, seen, declared, optional, calls_per_s }: Link)
 
 /** The first `serviceCount` nodes are single services, and the rest are groups. */
 export function callGraph(label: string, nodes: Group[], links: Link[], serviceCount: number): Child {
-  const bySize = [...nodes.keys()].slice(serviceCount).sort((a, b) => nodes[b].services.length - nodes[a].services.length);
-  const left = new Set(bySize.slice(MOST_GROUPS));
+  const groups = [...nodes.keys()].slice(serviceCount).sort((a, b) => nodes[b].services.length - nodes[a].services.length);
+  const linked = new Set(links.flatMap(({ from, to }) => [from, to]));
+  const shown = groups.filter((group) => linked.size === 0 || linked.has(group)).slice(0, MOST_GROUPS);
+  const left = new Set(groups.filter((group) => !shown.includes(group)));
   const lines = busiest(links.filter(({ from, to }) => !left.has(from) && !left.has(to)), serviceCount);
   const box = serviceCount > 0 ? SERVICE_BOX : GROUP_BOX;
   const most = Math.max(1e-9, ...lines.map((call) => call.calls_per_s));
   const arrows = lines.map((call): Arrow => {
     const [from, to] = [nodes[call.from].name, nodes[call.to].name];
     const draw = (d: string) => (
-      <svg-a href={Math.max(call.from, call.to) < serviceCount && link("why", { from, to })} class={`edge weighed ${standingOf(call)}`}>
+      <svg-a href={Math.max(call.from, call.to) < serviceCount && link("why", { from, to })} class={`edge weighed ${standingOf(call)}`}
+        data-ends={`${call.from} ${call.to}`}>
         <title>{groupName(from)} → {groupName(to)}: {describe(call)}</title>
         <path d={d} class="target" />
         <path d={d} stroke-width={1 + 3 * Math.sqrt(call.calls_per_s / most)} marker-end="url(#arrow)" marker-start={isOptional(call) && "url(#ring)"} />
@@ -71,7 +77,7 @@ export function callGraph(label: string, nodes: Group[], links: Link[], serviceC
     "Calls run from left to right, and a thicker line carries more of them.",
     nodes.some(isEntry) && "Orange marks the entry points.",
     lines.some(isOptional) && "A ring marks calls that are declared optional.",
-    left.size > 0 && `These are the ${MOST_GROUPS} largest of ${count(nodes.length, "group")}.`,
+    left.size > 0 && `${number(left.size)} of the groups are left out, since they are small or call no other.`,
     lines.length < links.length && "Only the busiest lines are drawn.",
     nodes.length > serviceCount && "Click a group to open it.",
   ];

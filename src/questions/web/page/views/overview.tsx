@@ -25,11 +25,12 @@ function otherCards(ranking: Answers["critical"], singles: Answers["critical"]):
   const places = (scope: "host" | "site") => Object.values(placeColumns(scope));
   const name: Column<Rank> = ["Service", (row) => serviceLink(row.name)];
   const { hit, users, hosts } = SERVICE_COLUMNS;
+  const allShown = singles.services.every((single) => ranking.services.some((row) => row.name === single.name));
+  const singlesCard = !allShown &&
+    rankCard("Single points of failure", singles.services, singles.service_count, [name, hit, ["Runs on", (row) => row.words.runs_on]], { single_points: "true" });
+  const entryCard = rankCard("Entry points", ranking.entry_points.slice(0, OTHERS_SHOWN), ranking.entry_point_count, [name, users, hosts], { list: "entry-points" });
   return [
-    <div class="columns">
-      {rankCard("Single points of failure", singles.services, singles.service_count, [name, hit, ["Runs on", (row) => row.words.runs_on]], { single_points: "true" })}
-      {rankCard("Entry points", ranking.entry_points.slice(0, OTHERS_SHOWN), ranking.entry_point_count, [name, users, hosts], { list: "entry-points" })}
-    </div>,
+    singlesCard && entryCard ? <div class="columns">{singlesCard}{entryCard}</div> : [singlesCard, entryCard],
     rankCard("Hosts", ranking.hosts.slice(0, OTHERS_SHOWN), ranking.host_count, places("host"), { list: "hosts" }),
     ranking.site_count > 1 && rankCard("Sites", ranking.sites.slice(0, OTHERS_SHOWN), ranking.site_count, places("site"), { list: "sites" }),
   ];
