@@ -105,12 +105,25 @@ std::vector<SeenCall> SeenCallsOf(const Graph& graph) {
 
 std::vector<SeenCall> SeenCallsOnlyIn(const Graph& graph, const Graph& other) {
   const Filter may_be_new = MayBeNew(graph, other);
+  std::vector<ServiceId> renamed(graph.size(), kNoService);
+  for (const ServiceId id : graph.services()) renamed[id] = other.Find(graph.name(id));
+  const auto there = [&](ServiceId id) { return id == kNoService ? id : renamed[id]; };
+  // Most pairs are of two services, whose IDs are far quicker to compare than their texts.
+  const auto joins_services = [](const Channel& channel) {
+    return channel.from != kNoService && channel.to != kNoService;
+  };
+  absl::flat_hash_set<std::pair<ServiceId, ServiceId>> known_services;
   absl::flat_hash_set<CallPair> known;
   for (const Channel& channel : other.unexplained()) {
-    if (may_be_new(channel)) known.insert(PairOf(other, channel));
+    if (!may_be_new(channel)) continue;
+    if (joins_services(channel)) known_services.emplace(channel.from, channel.to);
+    if (!joins_services(channel)) known.insert(PairOf(other, channel));
   }
-  std::vector<SeenCall> calls = Gather(graph, may_be_new, known);
-  const auto there = [&](ServiceId id) { return id == kNoService ? id : other.Find(graph.name(id)); };
+  const auto wanted = [&](const Channel& channel) {
+    return may_be_new(channel) && !(joins_services(channel) && known_services.contains(std::pair(
+                                                                   there(channel.from), there(channel.to))));
+  };
+  std::vector<SeenCall> calls = Gather(graph, wanted, known);
   std::erase_if(calls, [&](const SeenCall& call) {
     return IsProved(other, there(call.channel->from), there(call.channel->to));
   });
