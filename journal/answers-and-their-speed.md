@@ -99,3 +99,37 @@ The very first question took 10.6 s. So the aim of 0.3 s for 99% is missed. The 
 
 What is left, in order: keep each section's part of the index with the section, so that a version's index is only merged; keep more versions, now that they share their messages; send a chosen perimeter's options to the controller too;
 and stop rebuilding the catalog for each change of leases, which makes every version of a Kubernetes cluster take the slow way.
+
+## What every question built again, and what a new version costs
+
+These figures are from one stored version of `bench rounds --seed 11 --rate 5e5 --copies 10`: 40,000 services, 56,000 edges and 470,000 unexplained entries. The machine was overloaded throughout, and the same step varied by a third.
+
+We expected the index to be the cost of a question. But each blast radius, list of dependencies and `why` built the paths of suspects again, from all of the entries. They are now built once for each version.
+The table gives medians in ms from `tests/operator/benchmark.py --map`, on two cores, with one run of each build.
+
+| question | before | after | on 400 services |
+| --- | --- | --- | --- |
+| a service's blast radius | 213 | 24 | 1.3 |
+| a site's | 401 | 228 | 6.3 |
+| `dependencies` | 138 | 12 | 0.8 |
+| `why` | 208 | 39 | 0.8 |
+| the page of a much-called service | 712 | 315 | 245 |
+| `critical` | 14 | 14 | 0.9 |
+| `export` as CSV | 1,128 | 1,417 | 15 |
+| any command on the saved file, of 270 MB | 3,100 to 4,200 | 2,800 to 4,300 | 57 to 88 |
+| `diff` of two such files, now read side by side | 8,640 | 5,820 | 96 |
+
+For a new version, a harness ran each parallel loop in turn, and took its longest piece or an eighth of its time. So the second figure of each pair is a prediction for eight idle cores, and not a measurement. Two of the eight shards had changed. Times are medians in ms, of four runs of each build in turn.
+
+| step | before: CPU, predicted | change | after |
+| --- | --- | --- | --- |
+| putting the version together | 320, 175 | The three tables by service are filled side by side | 340, 127 |
+| its index | 420, 207 | Independent passes run side by side, the callers' lists are filled in pieces, and the entries get huge pages | 460, 178 |
+| freeing the last one | 78, 78 | The indexer's thread does it | off the path |
+| the first blast radius | 170, 170 | Several cores read the entries first | 167, 140 |
+| all | 990, 630 | | 970, 445 |
+
+The index's three changes were not measured apart. Two of its four runs predicted 125 ms and two 230, the slow ones being each process's first. The indexer also no longer indexes the two newest versions as they were published, unless someone has asked for one by number. It had indexed each version twice.
+
+**The aim of 0.3 s is missed.** On a running cluster that saturated five cores, the first command on each of 14 new versions took 1.9 to 4.0 s, and later ones 0.2 to 0.3 s. A young map changes nearly every section, and parsing them all takes 1.3 s of CPU.
+The old build took 4.7 to 16 s in a run of its own, but the machine's load was up to five times as high, so that shows nothing. Getting to 0.3 s needs entries stored as columns of IDs, which need no parsing and no lookups, or else answers from the last indexed version while the next is made.
