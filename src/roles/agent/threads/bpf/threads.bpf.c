@@ -311,7 +311,8 @@ SEC("tp_btf/hrtimer_start") int on_timer(const uint64_t* arguments) {
   if (call.number == __NR_alarm) return Report(&event);
 #endif
   const bool sets = call.number == __NR_timerfd_settime || call.number == __NR_timer_settime ||
-                    call.number == __NR_setitimer || call.number == __NR_read;
+                    call.number == __NR_setitimer || call.number == __NR_io_uring_enter ||
+                    call.number == __NR_read;
   return sets ? Report(&event) : 0;
 }
 
