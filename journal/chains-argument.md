@@ -22,7 +22,7 @@ The score has two levels, "looks unheld" and "looks held". The factor is `exp(sZ
 A sham looks unheld in one of two ways. The hold `h` is drawn before the coin.
 
 1. **At once.** The answer leaves within `h` less 1.06 ms, which allows for a loop that runs its timers early. No link from the reply is needed.
-2. **Released.** The kernel saw that nothing but this reply could have let the request go on, and the request woke within `h`.
+2. **Released.** The kernel saw that nothing but this reply could have let the request go on, and the request woke within `h`. [No timer was due before the answer](timers-and-lateness.md), in this process or, by enough, in those below it.
 
 A mark looks unheld if any call or answer of its request left during the hold, if the hold was cut short, or if it is neither linked to the answer nor followed by it at once.
 
@@ -47,9 +47,9 @@ A rare wrong witness picks out the very calls that mislead, so no test on those 
 | No bet is made unless shams look unheld 15 points more often than marks, and 2.5 times as often | a small flaw that would win slowly |
 | At least three marks won, no more lost than half of what the shams forecast, and hardly any are missing | any choice of trials that sees the coin |
 
-A witness that is wrong for most calls of a link does give a false edge. The study's scene does that: a handler blocks on a needless call, and then flushes a queue that another thread would have flushed later.
+A witness that is wrong for most calls of a link does give a false edge. In the study's scene, a handler blocks on a needless call, and then flushes a queue that another thread would have flushed later. That thread's timer now spoils the witness.
 
-We don't test that held requests' answers are later. That would not have exposed any known false scene, since their answers do queue behind the reply's work, and it takes hundreds of marks after long work.
+No proof rests on held requests' answers being later. [That test was built](timers-and-lateness.md), and proved a third as much.
 
 ## Kinds of call
 

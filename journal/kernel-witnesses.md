@@ -1,5 +1,7 @@
 # What the kernel can witness of a wait
 
+Its rules on sleeps, naps and watchdogs, with assumptions 8 to 10, have since given way to [one rule on timers](timers-and-lateness.md). The figures here are from before that.
+
 ## The problem
 
 A hold lasts under 3 ms. If 10 ms of work follow a reply, a held reply makes the answer later whether the answer needs the reply or only queues behind that work.

@@ -1,6 +1,6 @@
 # A sidecar halves a service's estimated gain
 
-State: open
+State: fixed
 
 **Found by** an earlier tester's scene, run again after gains came from traces. It failed twice, and had passed with pulses.
 
@@ -8,4 +8,5 @@ State: open
 
 **Cause,** by reading. `CallSampler` counts the requests of both legs, the redirected one and the sidecar's own. The summary of traffic already leaves one of them out, by `Channel::Use::redirected`.
 
-**Not yet tried.** The sampler could share that rule. It keeps samples by client host, so the sidecar's leg must then stand for the real clients.
+**Fix.** The samples and the counts that scale them both leave out the redirected leg, if a sidecar on the host passes requests on. A redirect alone is no sidecar. The sidecar's leg stands for all clients, so their requests are no longer kept apart.
+Test: `Sampling.ARequestThatASidecarPassesOnCountsOnce`.

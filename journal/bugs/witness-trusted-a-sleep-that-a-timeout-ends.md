@@ -1,6 +1,6 @@
 # A blocked call was taken for a wait, though its timeout ended first
 
-State: partly fixed
+State: fixed
 
 **Found** by an independent review of the witnesses on real processes, before any release. A handler makes a best-effort call with a timeout of 20 ms, and then waits for a query of 40 ms that it had begun before.
 In Go and Java, 35 to 63% of such replies were released, though freezing the callee moved no answer.
@@ -27,5 +27,8 @@ The first form of that test compared the ends of the naps, and let pipelined req
 | On a connection's second turn, an early send is TLS's tickets | A WebSocket's close frame after unawaited work: 100% | The first turn must be as long as a certificate, and the later send longer than a goodbye |
 | A call after an answer is that request's afterwork | A goroutine that calls for all handlers: 63 to 86% wrongly ignored | A reply that leads to another handler's send is unknown |
 
-**What is left.** A Java handler starts a 150 ms job at one server, calls another on a socket that a scheduled task closes after 100 ms, and then waits for the job. It got a false `depends` and `waits` after 91 s, in three runs of three.
-The watchdog already sleeps for an earlier request, so this one seems to have no timeout. Later calls could be judged as naps are: one that is shorter when the reply was later absorbs the delay. That was not tried.
+**A fourth scene outlived those rules.** A Java handler starts a 150 ms job at one server, calls another on a socket that a scheduled task closes after 100 ms, and then waits for the job. It got a false `depends` and `waits` after 91 s, in three runs of three.
+The watchdog already sleeps for an earlier request, so this one seemed to have no timeout.
+
+**The last fix** replaced the rules on rests, naps and watchdogs with [one on the timers of the whole process](../timers-and-lateness.md). That scene had no release in 2,438 calls, and no edge or trace.
+Tests: `LinkerTest.AWatchdogThatSleepsForAnEarlierRequestEndsPatience`, `Chains.APaddedClientHidesAShorterTimeoutBelowIt`, and the lab's cells `false-job`, `false-padded` and `false-hidden`.

@@ -3,17 +3,15 @@
 // A sham looks unheld if its sequel is prompt, in either of two ways:
 //
 // - At once. The answer follows so soon that a mark's must leave later, or else during its hold.
-// - Released. The kernel saw that nothing but this reply could have let the request go on, and that no timer
-// of
-//   the process was due until after the answer. A sleep or a later call may absorb a short delay, but the
+// - Released. The kernel saw that nothing but this reply could have let the request go on, and that the
+//   process had no timer until after the answer. A sleep or a later call may absorb a short delay, but the
 //   reply could have come later than the answer did. In a chain, the timers of the steps below must allow
 //   that too.
 //
-// A mark looks unheld if the request went on during the hold, or if nothing ties the answer to the held
-// reply.
+// A mark looks unheld if the request went on during the hold, or if nothing ties the answer to its reply.
 //
 // Invariant: if the answer doesn't wait for the reply, then a trial that looks unheld as a sham does so as a
-// mark too, unless the kernel's witness is wrong. docs/internals/held-replies.md gives the argument.
+// mark too, unless the kernel's witness is wrong. docs/internals/dependencies.md gives the argument.
 #pragma once
 
 #include <span>
@@ -31,8 +29,8 @@ struct StepBet {
   bool marked = false;
 };
 
-// The bets that one reply offers to the ways through it. A way's reach is the longest delay of its first
-// reply that is sure to have got this far, whatever the sleeps and calls below have absorbed.
+// The bets that one reply offers to the ways through it. A way's reach is how late a slow first reply is sure
+// to be able to make this one, whatever the timeouts below have cut short and the sleeps have absorbed.
 struct StepBets {
   static constexpr Offset kEndless = INT32_MAX;
 

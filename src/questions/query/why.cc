@@ -139,7 +139,7 @@ std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
            "is no claim.";
   if (spread.BasisOf(from) == Basis::kInferred)
     return " A wait is inferred from other measured waits and the rates of the calls, which is no claim.";
-  return spread.BasisOf(from) == Basis::kNoDelay ? " Later requests can still queue behind those calls." : "";
+  return spread.BasisOf(from) == Basis::kNoDelay ? " A long outage can still fill a queue." : "";
 }
 
 }  // namespace

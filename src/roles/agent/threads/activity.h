@@ -16,8 +16,9 @@
 // - In program order. The sender read the request, made the call, slept on the call's socket alone, and has
 //   never left its job. Others may then work for the request too.
 //
-// A timer may end the wait for a reply, or send the answer, and any thread may keep it. That must sleep with
-// a deadline that is no later. So each reply is given the first deadline of the whole process.
+// A timer may end the wait for a reply, or send the answer. Any thread may keep it, but must then sleep with
+// a deadline that is no later. So each reply is given the first deadline of the whole process, as
+// journal/timers-and-lateness.md argues.
 #pragma once
 
 #include <absl/container/btree_set.h>
