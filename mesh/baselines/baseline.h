@@ -1,5 +1,5 @@
-// Other ways of finding `calls` edges, to compare Ripplemap with. docs/internals/baselines.md gives their
-// rules.
+// Other ways of finding `calls` edges, to compare Ripplemap with. None is its authors' code, and
+// each takes a request with its reply as one flow. journal/baselines.md has their settings and figures.
 #pragma once
 
 #include <memory>
@@ -51,8 +51,11 @@ class Baseline {
 // Cuts time into windows by each host's record clock, as an injector beside the recorder would. It reads
 // nothing of `hosts` but their clocks. Scores are standard normal where there is no effect.
 std::unique_ptr<Baseline> MakeWindows(const Catalog& catalog, const std::vector<Host>& hosts, Micros window);
+// Credits an outgoing flow to the inbound flows that enclose it.
 std::unique_ptr<Baseline> MakeNsdMiner(const Catalog& catalog);
+// Looks for a peak among the gaps from requests to outgoing flows.
 std::unique_ptr<Baseline> MakeOrion(const Catalog& catalog, Micros bin);
+// Says that A calls B if every busy host of A does.
 std::unique_ptr<Baseline> MakePlacement(const Catalog& catalog);
 // Lists every call that it sees, by its owner.
 std::unique_ptr<Baseline> MakeOwners(const Catalog& catalog);

@@ -1,4 +1,4 @@
-// What a run cost and did, as JSON. docs/internals/mesh-tool.md lists the fields.
+// What a run cost and did, as JSON.
 #pragma once
 
 #include <functional>

@@ -37,7 +37,7 @@ struct GenerateOptions {
 inline constexpr uint32_t kFewestServices = 10;
 inline constexpr uint32_t kMostServices = 50000;
 
-// A Kestrel-shaped mesh, as docs/internals/generator.md describes. The same options give the same mesh, and
+// A Kestrel-shaped mesh, as docs/internals/mesh.md describes. The same options give the same mesh, and
 // `clocks`, `inject_only` and `agentless` change nothing but the hosts.
 Mesh GenerateMesh(const GenerateOptions& options);
 

@@ -1,5 +1,4 @@
-// A mesh file, checked and with its names resolved to positions. docs/internals/mesh-format.md explains the
-// fields.
+// A mesh file, checked and with its names resolved to positions. docs/internals/mesh.md explains the fields.
 #pragma once
 
 #include <array>

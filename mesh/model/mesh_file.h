@@ -1,4 +1,4 @@
-// Reads and writes mesh files. docs/internals/mesh-format.md explains the format.
+// Reads and writes mesh files. docs/internals/mesh.md explains the format.
 #pragma once
 
 #include <filesystem>

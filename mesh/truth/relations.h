@@ -15,7 +15,7 @@ inline constexpr std::array kKinds = {kCalls, kReaches, kPrecedes, kWaits, kDepe
 inline constexpr std::array<std::string_view, kKinds.size()> kKindNames = {"calls", "reaches", "precedes",
                                                                            "waits", "depends", "drives"};
 
-// Which claims are true of a snapshot of a mesh, by the definitions in docs/internals/mesh-format.md. No
+// Which claims are true of a snapshot of a mesh, by the definitions in docs/internals/mesh.md. No
 // service is related to itself. Takes time and memory in proportion to calls times services / 64.
 class Relations {
  public:

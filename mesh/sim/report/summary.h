@@ -1,5 +1,4 @@
-// What a simulation showed, as text for people or as JSON. docs/internals/simulator.md lists the JSON's
-// fields.
+// What a simulation showed, as text for people or as JSON.
 #pragma once
 
 #include <array>

@@ -13,7 +13,7 @@ namespace ripplemap {
 // One host's tests of what its services' answers wait for. Each call's reply is followed to the answer of its
 // request. That answer is a reply at its client, so the way goes on there: at once if the client is on this
 // host, or else by a relay. Only the last message of a chain must be shown to be an answer, since it waits
-// for the others whatever they are. docs/internals/held-replies.md gives the argument.
+// for the others whatever they are. docs/internals/dependencies.md gives the argument.
 class ChainTests {
  public:
   // Give it the spans in order, after ShownAnswers has marked them. `sparing` is as in OwnCalls.

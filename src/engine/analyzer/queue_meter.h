@@ -9,7 +9,11 @@
 namespace ripplemap {
 
 // Finds how much one instance's requests wait for each other, at its own workers or at any queue below it.
-// There a slower call also delays the requests behind its own. docs/internals/gains.md gives the argument.
+// There a slower call also delays the requests behind its own.
+//
+// It measures how much longer a request takes for each other one that is open when it comes. That times the
+// rate of requests is the share b of the latency that other requests cause, and a gain's upper end is
+// multiplied by 1 / (1 - b)^2. If the number of open requests hardly varies, each is taken to wait for all.
 class QueueMeter {
  public:
   // Takes one span's requests, by rising start, and the number of all its replies. Returns about the most by

@@ -6,7 +6,7 @@
 // - The kernel saw the client's message open the connection.
 // - It came just after a long pause, on a connection whose server has kept silent in such pauses.
 //
-// Invariant: evidence never passes from one connection to another. docs/internals/pairing.md gives the
+// Invariant: evidence never passes from one connection to another. docs/internals/dependencies.md gives the
 // argument, and says how the kernel's links show other answers.
 #pragma once
 

@@ -1,4 +1,4 @@
-// A batch's bytes, which are the same on the wire and on disk. docs/internals/batch-format.md describes them.
+// A batch's bytes, which are the same on the wire and on disk. docs/internals/formats.md describes them.
 // Everything here is thread-safe, and safe on any input: bytes that aren't a batch throw Error.
 #pragma once
 

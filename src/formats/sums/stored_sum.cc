@@ -1,4 +1,7 @@
-// A HostSum's bytes. docs/internals/sums.md describes them.
+// A HostSum's bytes are columns, packed as a batch's are. First come the routes, and then five values for
+// each: its connections, the most that were open, its facts, and its first and last span. Last come four for
+// the host and for each port that was called: the port, the number of spans with records, and the first and
+// last of those. Spans count from the file's first.
 #include <algorithm>
 #include <array>
 

@@ -8,7 +8,7 @@
 //
 // Invariant: the upper end only ever falls by evidence. With no sample, every call may be a followed
 // request's. Where a way is hidden, every request at its far end may be. Where calls are not counted at all,
-// there is no upper end. docs/internals/gains.md lists what is assumed.
+// there is no upper end. docs/internals/dependencies.md lists what is assumed.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

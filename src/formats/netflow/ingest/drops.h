@@ -12,18 +12,18 @@
 
 namespace ripplemap::netflow {
 
-// Why something that an exporter sent is not stored. docs/flow-exporters.md explains each.
+// Why something that an exporter sent is not stored.
 enum class Drop : uint8_t {
   // Records.
-  kLoss,
-  kFutureStart,
+  kLoss,         // sequence numbers skipped them
+  kFutureStart,  // by over 3 s
   kTooOld,
-  kUnknownClient,
-  kNoRoom,
-  kDamagedLog,
+  kUnknownClient,  // nothing shows which end opened the connection
+  kNoRoom,         // too many already wait for the disks, a catalog or a peer
+  kDamagedLog,     // this and the next: in an earlier release's files, and unreadable
   kCrash,
   kCollectorDown,
-  kLostDisk,
+  kLostDisk,  // both copies were lost before their span was due
   // Messages, whose records can't be counted.
   kLostMessage,
   kSocketFull,
@@ -32,14 +32,14 @@ enum class Drop : uint8_t {
   kSflow,
   kNoTemplate,
   kMessageWhileDown,
-  kConnectionClosed,
+  kConnectionClosed,  // the exporter's idlest, to make room for another
   // Gaps, in which any number of records may be lost.
   kGapAtCrash,
   kGapWhileDown,
   // Records that tell of no watched host's call, and so are left out on purpose.
   kOtherProtocol,
   kUnwatched,
-  kNoConnection,
+  kNoConnection,  // fragments, and the rest of failed handshakes
   kOwnTraffic,
 };
 inline constexpr size_t kDropCauses = static_cast<size_t>(Drop::kOwnTraffic) + 1;

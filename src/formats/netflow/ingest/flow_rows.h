@@ -1,6 +1,6 @@
 // The form in which decoded flows are stored, before anything is concluded from them. It keeps every field
 // that is read after decoding, each time to the microsecond, and the exporter and arrival of each flow.
-// docs/internals/exports.md describes the bytes.
+// docs/internals/formats.md describes the bytes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

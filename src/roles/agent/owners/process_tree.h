@@ -44,7 +44,15 @@ struct ProcessView {
 };
 
 // The processes that have sent packets or listen, with their ancestors, and the rules that say whose calls
-// theirs are. docs/owners.md lists the rules. Times are monotonic. Not thread-safe.
+// theirs are. docs/catalog.md has the main rules, to which there are three exceptions:
+//
+// - A forked worker that takes its requests only on a Unix socket is its own owner, since its server may have
+//   several pools.
+// - A helper is its own owner if it runs in another cgroup or a login session, or if its parent also started
+//   another server.
+// - A process that was given its listener, as with socket activation, has that port from its first answer on.
+//
+// Times are monotonic. Not thread-safe.
 class ProcessTree {
  public:
   // A program that a service starts works for that service only if it ends this soon.

@@ -1,4 +1,4 @@
-// A collector's part in flow exports. docs/internals/exports.md describes their path.
+// A collector's part in flow exports. docs/internals/collector.md describes their path.
 #pragma once
 
 #include <functional>

@@ -13,7 +13,8 @@
 namespace ripplemap {
 
 // Sums a store's records. Its files only spare it reading them, so a missing or damaged one costs only time.
-// docs/internals/sums.md says more. Thread-safe.
+// A file has 1, 8 or 64 minutes, and its name has a hash of their logs' sizes, so a late batch outdates it.
+// Thread-safe.
 class SumStore {
  public:
   // Both must outlive it.
