@@ -9,6 +9,7 @@ import json
 import random
 import statistics
 import time
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,7 @@ from stack import CONTAINER, SHOP
 
 ROUND_TRIPS_MS = [20, 10]
 SETTLING_S = 2
+BLOCK_S = 2
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -76,11 +78,17 @@ def rules_for(estate: Estate, moved: list[str]) -> list[Rule]:
 
 
 def mean_ms(description: Description, visits: list[Visit], period: tuple[float, float]) -> float:
-    """Each page counts by its usual share, so that the luck of the mix doesn't."""
-    chosen = [visit for visit in visits if period[0] <= visit.start < period[1]]
+    """Each page counts by its usual share, and by the median of its means in short blocks of time.
+
+    So neither the luck of the mix nor a stall of the machine moves it much.
+    """
+    blocks: dict[str, dict[float, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for visit in visits:
+        if period[0] <= visit.start < period[1]:
+            blocks[visit.page][(visit.start - period[0]) // BLOCK_S].append(visit.seconds)
     clients = [client for client in description.mesh["clients"] if USERS_HOST in client["hosts"]]
     pages = [calls_in(client["steps"])[0]["to"].split("/")[1] for client in clients]
-    means = [statistics.fmean(visit.seconds for visit in chosen if visit.page == page) for page in pages]
+    means = [statistics.median(map(statistics.fmean, blocks[page].values())) for page in pages]
     return 1000 * statistics.fmean(means, [client["rate"] for client in clients])
 
 
@@ -103,7 +111,8 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     answers = [deployment.ask("move", *moved, f"--rtt={rtt}ms") for moved, rtt in moves]
     (options.out / "answers.json").write_text(json.dumps(answers, indent=2))
     (options.out / "maps/map.json").write_text(deployment.command("map"))
-    deployment.command("pause")
+    for node in deployment.nodes.values():
+        node.terminate()
 
     def visits() -> list[Visit]:
         return read_visits(estate.network.log_of(USERS_HOST, "users"))
@@ -116,13 +125,15 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
             during = watch(options.seconds)
             time.sleep(1)
         estate.await_health()
-        measured = mean_ms(description, visits(), during) - mean_ms(description, visits(), before)
+        usual = mean_ms(description, visits(), before)
+        measured = mean_ms(description, visits(), during) - usual
         losses = [entry["loss"] for entry in answer["entries"] if entry["service"] == description.entry]
         loss = losses[0] if losses else {"ms": 0, "least_ms": 0, "most_ms": 0, "text": "nothing"}
         outcomes.append(
             {
                 "moved": moved,
                 "rtt_ms": rtt,
+                "usual_ms": round(usual, 1),
                 "measured_ms": round(measured, 1),
                 "said": loss["text"],
                 "held": loss["least_ms"] <= measured <= loss.get("most_ms", measured),
