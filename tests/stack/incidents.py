@@ -7,8 +7,10 @@ import argparse
 import json
 import random
 import signal
+import statistics
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -29,7 +31,7 @@ POLL_S = 2
 DEADLINE_S = 60
 # An answer counts only if it then stands for this long.
 STANDING_S = 10
-LONGEST_RECOVERY_S = 120
+LONGEST_RECOVERY_S = 30
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -157,6 +159,12 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     time.sleep(60 * options.learn)
     watch = Watch(deployment, options.out / "answers.jsonl")
     calm = [named for _, named in watch.answers("calm", 60 * options.calm)]
+    # A machine that is itself short of CPU makes real incidents.
+    by_time: dict[float, list[float]] = defaultdict(list)
+    for visit in read_visits(estate.network.log_of(USERS_HOST, "users")):
+        by_time[visit.start // 30].append(visit.seconds)
+    medians_ms = [round(1000 * statistics.median(seconds)) for seconds in by_time.values()]
+    print(f"the users' median latency in each half minute so far: {medians_ms} ms")
     named_in_calm = sorted({name for named in calm for name in named})
     print(f"calm: {sum(map(bool, calm))} of {len(calm)} answers name a service {named_in_calm}", flush=True)
     (options.out / "health.txt").write_text(deployment.command("health", "--limit=100"))

@@ -44,11 +44,6 @@ void Widen(uint32_t first, uint32_t end, pb::CallCounts& counts) {
 
 }  // namespace
 
-uint32_t LatencyBucket(Micros latency) {
-  const float doublings = std::log2(static_cast<float>(std::max<Micros>(latency, 1)));
-  return std::min(static_cast<uint32_t>(doublings * kBucketsPerDoubling), kLatencyBuckets - 1);
-}
-
 double BucketStartInSeconds(uint32_t bucket) { return SecondsAt(bucket); }
 
 void AddCounts(const pb::CallCounts& part, pb::CallCounts& sum, double scale) {

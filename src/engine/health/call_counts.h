@@ -2,6 +2,8 @@
 // within a fifth of the truth, and mostly within a few percent.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <optional>
 
 #include "plumbing/base/time.h"
@@ -12,7 +14,16 @@ namespace ripplemap {
 inline constexpr uint32_t kBucketsPerDoubling = 4;
 inline constexpr uint32_t kLatencyBuckets = 24 * kBucketsPerDoubling;  // from 1 µs to 17 s
 
-uint32_t LatencyBucket(Micros latency);
+// An agent calls this for each request, so it takes no logarithm.
+constexpr uint32_t LatencyBucket(Micros latency) {
+  constexpr Micros kLongest = (Micros{1} << kLatencyBuckets / kBucketsPerDoubling) - 1;
+  const auto value = static_cast<uint32_t>(std::clamp<Micros>(latency, 1, kLongest));
+  const int zeros = std::countl_zero(value);
+  const uint32_t scaled = value << zeros;
+  // These are 2 to the powers 31.25, 31.5 and 31.75.
+  return (31 - zeros) * kBucketsPerDoubling + (scaled > 2'553'802'833U) + (scaled > 3'037'000'499U) +
+         (scaled > 3'611'622'602U);
+}
 double BucketStartInSeconds(uint32_t bucket);
 
 // Adds `scale` times `part` to `sum`. A scale of -1 takes back what was added with 1.

@@ -87,26 +87,23 @@ pb::CallCounts CallTimer::Count(const Channel& channel, SpanId span, const Ended
   double latency = 0;
   uint64_t samples = 0;
   std::array<uint64_t, kLatencyBuckets> buckets{};
-  uint32_t first = kLatencyBuckets;
-  uint32_t last = 0;
   pb::CallCounts sample;
   for (const Paired& reply : pairing_.Add(channel, span)) {
     if (reply.waited == 0) continue;
     ++answered[WaitBucket(static_cast<Micros>(reply.waited))];
     waited += reply.waited;
     if (reply.latency == 0 || reply.latency >= kLongestLatency) continue;
-    const uint32_t bucket = LatencyBucket(static_cast<Micros>(reply.latency));
-    ++buckets[bucket];
-    first = std::min(first, bucket);
-    last = std::max(last, bucket);
+    ++buckets[LatencyBucket(static_cast<Micros>(reply.latency))];
     latency += reply.latency;
     ++samples;
   }
   sample.set_latency_s(latency / kSecond);
   sample.set_samples(samples);
-  if (first <= last) {
-    sample.set_first_bucket(first);
-    sample.mutable_buckets()->Assign(buckets.begin() + first, buckets.begin() + last + 1);
+  if (samples > 0) {
+    const auto is_used = [](uint64_t count) { return count > 0; };
+    auto* const first = std::ranges::find_if(buckets, is_used);
+    sample.set_first_bucket(first - buckets.begin());
+    sample.mutable_buckets()->Assign(first, std::find_if(buckets.rbegin(), buckets.rend(), is_used).base());
   }
   const double scale = ScaleOf(channel);
   if (scale > 1) sample.set_thinned_samples(sample.samples());

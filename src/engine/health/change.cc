@@ -17,6 +17,9 @@ constexpr double kLeastVerySlowShare = 0.1;
 constexpr int kSlightlySlow = WaitBucket(5 * kMillisecond);
 constexpr int kSlow = WaitBucket(20 * kMillisecond);
 constexpr int kVerySlow = WaitBucket(150 * kMillisecond);
+constexpr int kLongAgo = WaitBucket(40 * kSecond);
+constexpr double kAsManyAsEver = 0.8;
+constexpr double kCommonWait = 1.0 / 3;  // of all
 constexpr double kLeastPastAnswers = 20;
 constexpr double kHardlyAny = 0.05;  // of what is usual
 constexpr double kLeastMissed = 24;  // messages, before an edge has stopped
@@ -75,12 +78,16 @@ class Judge {
                        ShareOf(usual_.unanswered(), usual_.requests()), kLeastFailingShare);
   }
 
-  // One stuck request among many is no incident. They must be half as many as are usually open, or the only ones.
+  // One stuck request among many is no incident. They must be half as many as are usually open, or the only
+  // ones.
   double Overdue() const {
     if (!is_answered_ || past_answers_ < kLeastPastAnswers) return 0;
     const int first = FirstOverdue(usual_) - kFirstWaiting;
-    const double overdue =
-        std::round(SumFrom(first, now_.waiting()) - 2 * SumFrom(first - 1, usual_.waiting()));
+    double waiting = SumFrom(first, now_.waiting());
+    // A client may have given up on an old one without a packet to show it.
+    if (Answers(now_) >= kAsManyAsEver * Answers(usual_))
+      waiting -= SumFrom(std::max(first + 1, kLongAgo - kFirstWaiting), now_.waiting());
+    const double overdue = std::round(waiting - 2 * SumFrom(first - 1, usual_.waiting()));
     const double usually_open = usual_.waited_s() / kWindowSeconds;
     const bool enough = overdue >= std::max(kLeastCount, usually_open / 2) ||
                         (overdue >= 1 && gone_quiet_ && usually_open < kRarelyWaiting);
@@ -92,6 +99,7 @@ class Judge {
     double most = 0;
     for (; past_answers_ >= kLeastPastAnswers && bucket < now_.answered_size(); ++bucket) {
       const double usually = SumFrom(bucket - 1, usual_.answered()) / Answers(usual_);
+      if (usually >= kCommonWait) continue;
       most = std::max(most, ExcessShare(SumFrom(bucket, now_.answered()), Answers(now_), usually,
                                         bucket >= kVerySlow ? kLeastVerySlowShare : kLeastSlowShare));
     }
@@ -110,6 +118,14 @@ class Judge {
 
 bool IsIdle(const pb::Change& change) {
   return Messages(change.now()) <= kHardlyAny * Messages(change.usual());
+}
+
+bool IsFarQuicker(const pb::Change& change) {
+  for (int bucket = kSlow; SumFrom(bucket, change.usual().answered()) > Answers(change.usual()) / 2;
+       ++bucket) {
+    if (SumFrom(bucket - 1, change.now().answered()) < Answers(change.now()) / 4) return true;
+  }
+  return false;
 }
 
 bool IsSteady(const pb::Change& change) { return change.idle_share() < kMostIdleShare; }

@@ -7,7 +7,8 @@
 // - refused, if more of its connections fail to open;
 // - unanswered, if more requests end with no answer, or if some have waited for far longer than answers take.
 //   That holds even when a full pool lets no new request out;
-// - slow, if more of its waits are long, even allowing for each to take twice its usual time;
+// - slow, if long waits that were rare have become common, even allowing for each to take twice its usual
+// time;
 // - stopped, if its steady messages have ceased. That blames neither end.
 #pragma once
 
@@ -26,6 +27,8 @@ void JudgeChange(uint32_t idle_windows, pb::Change& change);
 
 // Whether the latest window has hardly any of the usual messages.
 bool IsIdle(const pb::Change& change);
+// Whether most of its waits have fallen to under half, as when a server answers with errors at once.
+bool IsFarQuicker(const pb::Change& change);
 // Whether it is seldom idle.
 bool IsSteady(const pb::Change& change);
 

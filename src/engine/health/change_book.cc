@@ -19,6 +19,10 @@ constexpr uint32_t kRememberedWindows = kHour / kWindow;
 constexpr uint32_t kMostSilentFailures = 10 * kMinute / kWindow;
 constexpr uint32_t kLongestStop = 15 * kMinute / kWindow;
 constexpr uint32_t kSettlingWindows = 2;
+constexpr float kWeightOfQuicker = 0.1F / kRememberedWindows;
+// An edge is late if its records are this old, or this much older than the newest.
+constexpr Micros kLate = 4 * kWindow;
+constexpr Micros kBehind = kWindow * 3 / 2;
 
 float WeightOfNext(uint32_t windows) {
   return 1 / static_cast<float>(std::min(windows + 1, kRememberedWindows));
@@ -28,6 +32,7 @@ float WeightOfNext(uint32_t windows) {
 
 void ChangeBook::Add(HostId host, const pb::Window& window, Micros heard) {
   if (std::exchange(hosts_[host], {window.until_us(), heard}).until == window.until_us()) return;
+  newest_ = heard > now_ + kLate ? newest_ : std::max(newest_, heard);
   for (const pb::Window::Edge& calls : window.edges()) {
     Edge& edge = edges_[{calls.caller(), calls.callee()}];
     edge.change.set_unix_socket(calls.unix_socket());
@@ -40,6 +45,7 @@ void ChangeBook::Add(HostId host, const pb::Window& window, Micros heard) {
 
 void ChangeBook::Advance(Micros now) {
   now_ = now;
+  newest_ = std::min(newest_, now);
   absl::erase_if(hosts_,
                  [&](const auto& entry) { return std::abs(now - entry.second.heard) > kLongestSilence; });
   for (auto entry = edges_.begin(); entry != edges_.end();) {
@@ -57,7 +63,10 @@ void ChangeBook::JudgeIfDue(Edge& edge) {
   edge.callers.erase(gone.begin(), gone.end());
   absl::InlinedVector<Micros, 4> ends;
   for (const auto& [id, called] : edge.callers) {
-    if (const auto host = hosts_.find(id); host != hosts_.end()) ends.push_back(host->second.until);
+    const auto host = hosts_.find(id);
+    if (host == hosts_.end()) continue;
+    edge.heard = ends.empty() ? host->second.heard : std::max(edge.heard, host->second.heard);
+    ends.push_back(host->second.until);
   }
   if (ends.empty()) {
     edge.pending.clear();
@@ -132,23 +141,31 @@ void ChangeBook::Learn(Edge& edge) {
   // Counts that lack their waits would dilute those that have them.
   const bool has_waits = Answers(change.usual()) > 0 && !change.usual().unwatched();
   if (change.now().unwatched() && has_waits && change.calm_windows() >= kLeastCalmWindows) return;
-  const float weight = WeightOfNext(change.calm_windows());
+  // Quick errors must not make the usual answers look slow when they come back.
+  const bool is_doubtful = change.calm_windows() >= kLeastCalmWindows && IsFarQuicker(change);
+  const float weight = is_doubtful ? kWeightOfQuicker : WeightOfNext(change.calm_windows());
   MixExchanges(change.now(), weight, 1 - weight, *change.mutable_usual());
   change.mutable_usual()->clear_oldest_s();
   if (Messages(change.now()) > 0) change.mutable_usual()->set_unwatched(change.now().unwatched());
   change.set_calm_windows(std::min(change.calm_windows() + 1, kRememberedWindows));
 }
 
+bool ChangeBook::IsLate(const Edge& edge) const {
+  return !edge.change.has_now() || edge.heard < now_ - kLate || edge.heard < newest_ - kBehind;
+}
+
 const pb::Change* ChangeBook::Find(ServiceId caller, ServiceId callee) const {
   const auto found = edges_.find(std::pair(caller, callee));
-  return found == edges_.end() ? nullptr : &found->second.change;
+  if (found == edges_.end()) return nullptr;
+  const Edge& edge = found->second;
+  return IsLate(edge) && edge.change.kind() == pb::Change::NONE ? nullptr : &edge.change;
 }
 
 void ChangeBook::Read(const pb::HealthRequest& request, pb::HealthCounts& counts) const {
   const absl::flat_hash_set<ServiceId> around(request.around().begin(), request.around().end());
   for (const auto& [pair, edge] : edges_) {
     const pb::Change& change = edge.change;
-    if (!change.has_now()) {
+    if (IsLate(edge)) {
       if (IsSteady(change) && now_ - edge.called < kHour)
         counts.set_unheard_edges(counts.unheard_edges() + 1);
     } else if (change.calm_windows() < kLeastCalmWindows) {
@@ -162,6 +179,7 @@ void ChangeBook::Read(const pb::HealthRequest& request, pb::HealthCounts& counts
     out.set_caller(pair.first);
     out.set_callee(pair.second);
     *out.mutable_change() = change;
+    if (IsLate(edge) && change.kind() == pb::Change::NONE) out.mutable_change()->clear_now();
   }
 }
 

@@ -7,6 +7,7 @@
 // for ten
 //   minutes, since a client may have backed off or have no connection left.
 // - An edge's shares and waits are judged from whichever of its hosts report. It has stopped only if all do.
+// - Late records may still show a change, but they never show that there is none.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,7 +28,7 @@ class ChangeBook {
   // Judges the edges whose hosts have all reported another window.
   void Advance(Micros now);
 
-  // Null if the edge is unknown.
+  // Null if the edge is unknown, or is late and had no change.
   const pb::Change* Find(ServiceId caller, ServiceId callee) const;
   // Adds the edges that a request with `changed` or `around` asks for.
   void Read(const pb::HealthRequest& request, pb::HealthCounts& counts) const;
@@ -47,6 +48,7 @@ class ChangeBook {
     std::map<Micros, pb::Exchanges> pending;                    // by the ends of their windows
     absl::InlinedVector<std::pair<HostId, Micros>, 2> callers;  // each with when it last called
     Micros called = 0;
+    Micros heard = 0;  // from the newest of its hosts
     Micros judged_until = 0;
     uint32_t seen_windows = 0;
     uint32_t idle_windows = 0;     // in a row
@@ -54,11 +56,13 @@ class ChangeBook {
     uint32_t settling = 0;         // windows that are not yet calm, since a change has only just ended
   };
 
+  bool IsLate(const Edge& edge) const;
   void JudgeIfDue(Edge& edge);
   static void Judge(pb::Exchanges now, Micros until, bool all_heard, Edge& edge);
   static void Learn(Edge& edge);
 
   Micros now_ = 0;
+  Micros newest_ = 0;  // of all that was heard
   absl::flat_hash_map<HostId, Host> hosts_;
   absl::flat_hash_map<std::pair<ServiceId, ServiceId>, Edge> edges_;
 };

@@ -200,11 +200,27 @@ TEST_F(ChangeTest, AnIncidentDoesNotBecomeThePastUnlessItLasts) {
   EXPECT_NEAR(MeanWaitInSeconds(change().usual()), 0.1, 0.001);
 }
 
+TEST_F(ChangeTest, OldRequestsAreNoChangeWhileAsManyAsEverAreAnswered) {
+  CallSteadily(3 * kMinute);
+  for (uint16_t port = 100; port < 109; ++port) Call(0, kNever, port);
+  CallSteadily(2 * kWindow);
+  EXPECT_EQ(kind(), pb::Change::UNANSWERED);
+  CallSteadily(2 * kWindow);
+  EXPECT_EQ(kind(), pb::Change::NONE);
+}
+
+TEST_F(ChangeTest, QuickErrorsDoNotMakeTheUsualAnswersSlow) {
+  CallSteadily(3 * kMinute, 300 * kMillisecond);
+  CallSteadily(3 * kHour);
+  CallSteadily(kMinute, 300 * kMillisecond);
+  EXPECT_EQ(kind(), pb::Change::NONE);
+}
+
 TEST_F(ChangeTest, OnlySteadyCallsStopAndASilentHostTellsNothing) {
   CallSteadily(3 * kMinute);
-  Pass(2 * kMinute, /*reported=*/false);
-  EXPECT_FALSE(change().has_now());
-  EXPECT_EQ(kind(), pb::Change::NONE);
+  Pass(kMinute, /*reported=*/false);
+  EXPECT_EQ(book_.Find(kCaller, kCallee), nullptr);
+  Pass(kMinute, /*reported=*/false);
   Pass(kWindow);
   EXPECT_EQ(kind(), pb::Change::STOPPED);
   book_ = {};

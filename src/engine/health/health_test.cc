@@ -35,6 +35,13 @@ double LatencyUs(const pb::CallCounts& counts, double share) {
 
 pb::CallCounts Timed(const Channel& channel) { return CallTimer().Count(channel, 1); }
 
+TEST(LatencyBucket, IsTheLastThatStartsAtOrBelowTheLatency) {
+  for (Micros latency = 1; latency < kMinute; latency += latency / 50 + 1) {
+    const double place = std::log2(static_cast<double>(latency)) * kBucketsPerDoubling;
+    ASSERT_EQ(LatencyBucket(latency), std::min(static_cast<uint32_t>(place), kLatencyBuckets - 1)) << latency;
+  }
+}
+
 TEST(CallTimer, PercentilesAreThoseOfTheCalls) {
   std::mt19937 random(3);
   std::lognormal_distribution<double> law(8, 1);

@@ -108,6 +108,7 @@ std::string WhatAils(const Culprit& culprit) {
     case pb::Change::SLOW:
       return "it has been slow";
     default:
+      if (culprit.is_silent) return "its host has been silent, and what it calls has been idle,";
       return culprit.affected.empty() ? "it has made no calls" : "its caller has got no call through to it";
   }
 }
@@ -223,6 +224,8 @@ pb::Causes FindCauses(Control& control, const Graph& graph, const std::string& s
   }
   if (!culprits.empty()) {
     Summarize(graph, culprits, answer);
+    if (changed.judged_edges() == 0)
+      answer.add_summary("No records have come for 40 s, so this may be out of date.");
     Weigh(graph, culprits[0], EdgesAround(control, graph, {&culprits[0].service, 1}), answer);
   } else if (changed.judged_edges() == 0) {
     answer.add_summary("No cause can be named: no call has both two minutes of past and recent records.");

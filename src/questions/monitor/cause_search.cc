@@ -66,6 +66,12 @@ bool Accounts(const pb::Change& change, double needed, bool awaited) {
   return (awaited && IsFailing(change)) || AddedWaiting(change) >= (awaited ? needed : kTiedWorkers);
 }
 
+// A client that dies leaves its open requests unanswered, though its server answers all that it can.
+bool MayBeCallersDeath(const pb::Change& change) {
+  return change.kind() == pb::Change::UNANSWERED && change.overdue() == 0 &&
+         change.now().replies() >= change.now().unanswered() / 2;
+}
+
 void SortByGravity(std::vector<const ChangedEdge*>& edges) {
   std::ranges::stable_sort(edges, std::greater<>(),
                            [](const ChangedEdge* edge) { return GravityOf(edge->change()); });
@@ -90,9 +96,14 @@ bool IsLedByServer(const query::Graph& graph, const ChangedEdge& edge) {
 }
 
 CauseSearch::CauseSearch(const query::Graph& graph, const pb::HealthCounts& changed) : graph_(graph) {
+  Services refusing;
+  for (const ChangedEdge& edge : changed.edges()) {
+    if (edge.change().kind() == pb::Change::REFUSED) refusing.insert(edge.callee());
+  }
   for (const ChangedEdge& edge : changed.edges()) {
     const pb::Change::Kind kind = edge.change().kind();
-    if (kind == pb::Change::NONE) continue;
+    if (kind == pb::Change::NONE || (refusing.contains(edge.caller()) && MayBeCallersDeath(edge.change())))
+      continue;
     const bool stopped = kind == pb::Change::STOPPED;
     if (!stopped && kind != pb::Change::REFUSED && IsLedByServer(graph, edge)) continue;
     (nodes_[edge.callee()].*(stopped ? &Node::stopped_into : &Node::into)).push_back(&edge);
@@ -219,10 +230,14 @@ void CauseSearch::AddStopped(ServiceId id, const Edges& edges, std::vector<Culpr
   const Node& node = NodeOf(id);
   Requests taken;
   Requests made;
+  ServiceId unheard = kNoService;
   for (const ChangedEdge* edge : edges) {
     const pb::Change& change = edge->change();
     if (!IsSteady(change)) continue;
-    if (!change.has_now()) return;
+    if (!change.has_now()) {
+      if (!IsFromService(edge) || edge->caller() == id) return;
+      unheard = edge->caller();
+    }
     Requests& sum = edge->caller() == id ? made : taken;
     sum.now += change.now().requests();
     sum.usual += change.usual().requests();
@@ -232,8 +247,13 @@ void CauseSearch::AddStopped(ServiceId id, const Edges& edges, std::vector<Culpr
     Culprit& culprit =
         culprits.emplace_back(Culprit{service, pb::Change::STOPPED, evidence, evidence.size()});
     culprit.weight = kWeightOfStop * static_cast<double>(evidence.size());
+    culprit.is_silent = service == unheard;
     if (service != id) culprit.affected.emplace_back(id, service);
   };
+  if (unheard != kNoService) {
+    if (made.now <= kMostStopped * made.usual && NodeOf(unheard).into.empty()) add(unheard, node.stopped_out);
+    return;
+  }
   const bool is_worker = taken.usual == 0;
   const bool is_fed = !is_worker && taken.now >= kLeastFed * taken.usual;
   // No record shows that a connection to a Unix socket has failed.

@@ -5,7 +5,8 @@
 // A frozen or dead service makes no calls, so it is always at the bottom.
 //
 // Calls that merely stop blame nobody, since all that lies below a fault stops too. But a service whose calls
-// have all stopped, though nothing has stopped above it, is named. So is a worker that nobody calls.
+// have all stopped, though nothing has stopped above it, is named. So is a worker that nobody calls. If the
+// records from above it are missing, the service that they lack is named instead.
 //
 // This ranks suspects, and proves nothing. Two faults on one path look like the deeper one alone.
 #pragma once
@@ -29,6 +30,7 @@ struct Culprit {
   // The nearest first, each with the next service on its way down.
   std::vector<std::pair<ServiceId, ServiceId>> affected;
   double weight = 0;
+  bool is_silent = false;  // its hosts send no records, and what it calls has fallen idle
 };
 
 // Null if the map has no such step.

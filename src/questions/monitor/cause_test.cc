@@ -206,12 +206,26 @@ TEST_F(CauseTest, AStoppedWorkersSilentQueueIsMentioned) {
 
 TEST_F(CauseTest, OfServicesThatStopOnlyTheTopIsNamed) {
   Edge("", "web", kStopped);
-  pb::Change& call = Edge("web", "api", kStopped);
+  Edge("web", "api", kStopped);
   Edge("api", "db", kStopped);
   EXPECT_THAT(Named(), ElementsAre("web"));
-  call.clear_kind();
-  call.clear_now();
-  EXPECT_THAT(Named(), IsEmpty()) << "its host is silent";
+}
+
+TEST_F(CauseTest, ASilentServiceIsNamedIfWhatItCallsHasFallenIdle) {
+  Edge("web", "api").clear_now();
+  Edge("api", "db", kStopped);
+  EXPECT_THAT(Named(), ElementsAre("web"));
+  EXPECT_THAT(Ask().summary(0), HasSubstr("its host has been silent"));
+}
+
+TEST_F(CauseTest, ACrashLoopDoesNotBlameTheCalleeWhoseAnswersItMissed) {
+  Edge("web", "api", kRefused);
+  pb::Exchanges& now = *Edge("api", "db", kUnanswered).mutable_now();
+  now.set_unanswered(20);
+  now.set_replies(80);
+  EXPECT_THAT(Named(), ElementsAre("api"));
+  now.set_replies(0);
+  EXPECT_THAT(Named(), ElementsAre("db"));
 }
 
 TEST_F(CauseTest, AUnixServerIsNamedIfItsBusyCallerGetsNothingThrough) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <bit>
@@ -43,7 +44,7 @@ class ChannelLog {
     int deliveries = 0;      // of such datagrams
   };
   // Is asked at a channel's first event.
-  using Placer = std::function<Placement(const ChannelRecord&)>;
+  using Placer = absl::FunctionRef<Placement(const ChannelRecord&)>;
 
   // Adds a request or a reply, and its trial if it came in to this host. Returns false if there is no room.
   bool Add(const Event& event, Offset at, const Placer& place);

@@ -1,48 +1,50 @@
 #pragma once
 
-#include <bitset>
-#include <memory>
-#include <optional>
+#include <vector>
 
 #include "roles/agent/kernel/bpf/shared.h"
 
 namespace ripplemap {
 
-// Remembers on which TCP connections the client has spoken last, so that the ends of only those are shipped.
+// Remembers who has spoken last on each TCP connection, so that the ends of answered ones need not be
+// shipped.
 //
-// It keeps one bit for each hash of a pair of ports, since a lookup for each message would cost too much.
-// When two connections share a bit, a request may be counted as waiting though its connection has ended.
+// A lookup for each message would cost too much, so connections may push each other out of a small table.
+// Invariant: an end is left out only if the table still shows that its own connection was answered. Otherwise
+// a request would seem to wait for ever.
 class LastSpeakers {
  public:
   // For a request or a reply.
   void Add(const Event& message) {
     if (message.udp != 0 || message.ping != 0) return;
-    (*asked_)[PlaceOf(message.tuple.client_port, message.tuple.server_port)] = message.kind == kEventRequest;
+    const Tuple& ends = message.tuple;
+    Slot(ends.client_port, ends.server_port) = Tag(ends, ends.server_port) | (message.kind == kEventReply);
   }
 
-  // For a FIN or a reset from either end. Returns the client's port if the client had spoken last.
-  std::optional<uint16_t> End(const Tuple& sent) {
-    if (Take(sent.client_port, sent.server_port)) return sent.client_port;
-    if (Take(sent.server_port, sent.client_port)) return sent.server_port;
-    return std::nullopt;
+  // For a FIN or a reset from either end. Adds the client's port, or both if it doesn't know which that is.
+  void End(const Tuple& sent, std::vector<uint16_t>& unanswered) {
+    const uint16_t forth = Slot(sent.client_port, sent.server_port) ^ Tag(sent, sent.server_port);
+    if (forth == kAnswered) return;
+    const uint16_t back = Slot(sent.server_port, sent.client_port) ^ Tag(sent, sent.client_port);
+    if (back == kAnswered) return;
+    if (back != 0) unanswered.push_back(sent.client_port);
+    if (forth != 0) unanswered.push_back(sent.server_port);
   }
 
  private:
-  static constexpr size_t kBits = 1 << 18;
+  static constexpr uint16_t kAnswered = 1;
 
-  // Connections to one port never collide, and those that are opened in turn share a cache line.
-  static size_t PlaceOf(uint16_t client, uint16_t server) {
-    return (client + server * size_t{40'503}) % kBits;
+  // Connections to one port never share one.
+  uint16_t& Slot(uint16_t client, uint16_t server) {
+    return slots_[static_cast<uint16_t>(client + 40'503U * server)];
+  }
+  // It is the same whichever end has sent the packet, and leaves a bit for kAnswered.
+  static uint16_t Tag(const Tuple& ends, uint16_t server) {
+    return static_cast<uint16_t>((ends.client.words[3] + ends.server.words[3] + server) * 0x9e3779b1 >>
+                                 17 << 1);
   }
 
-  bool Take(uint16_t client, uint16_t server) {
-    auto bit = (*asked_)[PlaceOf(client, server)];
-    const bool asked = bit;
-    bit = false;
-    return asked;
-  }
-
-  std::unique_ptr<std::bitset<kBits>> asked_ = std::make_unique<std::bitset<kBits>>();
+  std::vector<uint16_t> slots_ = std::vector<uint16_t>(1 << 16);
 };
 
 }  // namespace ripplemap

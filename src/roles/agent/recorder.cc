@@ -144,9 +144,12 @@ void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
 }
 
 void Recorder::AddEnd(const Event& event, const ClockReading& clocks) {
-  if (const std::optional<uint16_t> port = speakers_.End(event.tuple)) {
+  speakers_.End(event.tuple, just_ended_);
+  if (!just_ended_.empty()) {
     EndedPorts& ended = SpanFor(std::max(clocks.SpanAt(event.time_ns), next_seal_.span)).ended;
-    if (ended.size() < kMaxOpenConnections) ended.push_back(*port);
+    if (ended.size() < 2 * kMaxOpenConnections)
+      ended.insert(ended.end(), just_ended_.begin(), just_ended_.end());
+    just_ended_.clear();
   }
   const Endpoints sent = FromWire(event.tuple);
   auto found = flows_.find(sent);
@@ -220,7 +223,8 @@ void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
   if (span < next_seal_.span) return;
   speakers_.Add(event);
   const Micros time = clocks.RecordTime(event.time_ns);
-  OpenSpan& open = SpanFor(span);
+  const auto found = spans_.find(span);  // this spares each message a call
+  OpenSpan& open = found != spans_.end() ? found->second : SpanFor(span);
   const Micros origin = open.origin ? *open.origin : OriginOf(span, clocks);
   const auto at = static_cast<Offset>(std::clamp<Micros>(time - origin, -kFarthest, kFarthest));
   const auto place = [this, span](const ChannelRecord& first) { return Place(first, span); };

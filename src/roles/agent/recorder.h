@@ -170,6 +170,7 @@ class Recorder {
   DoubtedFlows doubted_;
   SwapLog swaps_;
   LastSpeakers speakers_;
+  EndedPorts just_ended_;   // only within AddEnd
   ChannelLog last_sealed_;  // for its counts
   absl::flat_hash_map<Endpoints, OpenFlow, EndsHash> flows_;
   absl::flat_hash_map<uint32_t, RetiredRefusal> retired_refusals_;  // by sequence number

@@ -338,6 +338,19 @@ TEST_F(RecorderTest, ABusyCallsRequestWaitsThroughSilentSpansUntilItsConnectionE
   EXPECT_EQ(notes.ended().gaps(0), kTuple.client_port);
 }
 
+TEST(LastSpeakers, AnotherConnectionsAnswerNeverHidesAnEnd) {
+  LastSpeakers speakers;
+  speakers.Add({.tuple = kTuple, .kind = kEventRequest});
+  Tuple other = kTuple;
+  other.server = ToWire(Address::FromV4(3));
+  speakers.Add({.tuple = other, .kind = kEventReply});
+  std::vector<uint16_t> unanswered;
+  speakers.End(other, unanswered);
+  EXPECT_TRUE(unanswered.empty());
+  speakers.End(kBackwards, unanswered);
+  EXPECT_EQ(std::ranges::count(unanswered, kTuple.client_port), 1);
+}
+
 TEST_F(RecorderTest, OnlyTheSpanInWhichItStartedIsIncomplete) {
   EXPECT_TRUE(Sealed(kSpan - 1).header.seal->lossy());
   EXPECT_FALSE(recorder_.SealIsDue(At(kSpanLength + SealDelay("host") - 1)));
