@@ -90,9 +90,10 @@ std::optional<Diagnosis> DiagnoseFewRequests(const MapSources& sources, ServiceI
   }
   // A worker, or a server behind a Unix socket, is tested by holds on its callees' replies.
   if (over_unix > busiest || (calls && !takes_requests)) return std::nullopt;
-  return Diagnosis{"it gets too few requests for one to be delayed within its budget",
-                   "More traffic. Calls that it waits for can still be proved from its callees' budgets.",
-                   Obstacle::kQuietCallee};
+  return Diagnosis{
+      "it gets too few requests for one to be delayed within its budget",
+      "Send it more requests. Calls that it waits for can still be proved from its callees' budgets.",
+      Obstacle::kQuietCallee};
 }
 
 std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId service) {
@@ -129,9 +130,10 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   const std::span<const HostId> hosts = sources.catalog.HostsOf(service);
   const auto is_agentless = [&](HostId id) { return sources.catalog.host(id).agentless(); };
   if (!reporting && !hosts.empty() && std::ranges::all_of(hosts, is_agentless)) {
-    return Diagnosis{"its hosts have no agent, so its own calls are not recorded",
-                     "None is needed for the calls to it. Export its hosts' flows, or declare its calls.",
-                     Obstacle::kNoRecords};
+    return Diagnosis{
+        "its hosts have no agent, so its own calls are not recorded",
+        "Export its hosts' flows, or declare its calls. The calls to it are tested all the same.",
+        Obstacle::kNoRecords};
   }
   if (!reporting)
     return Diagnosis{"no complete records come from its hosts", "Check their agents with `ripplemap status`.",
@@ -175,9 +177,9 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   const auto is_partly_watched = [&](HostId id) { return sources.inventory.host(id).ignores_interfaces; };
   if (RunsInPods(sources.catalog, service) &&
       std::ranges::any_of(sources.catalog.HostsOf(service), is_partly_watched)) {
-    return Diagnosis{
-        "few of its requests are seen, and its node has an interface that isn't watched",
-        "Look for its nodes in `ripplemap status`. If that interface is another pod's, more traffic."};
+    return Diagnosis{"few of its requests are seen, and its node has an interface that isn't watched",
+                     "Look for its nodes in `ripplemap status`. If that interface is another pod's, send it "
+                     "more requests."};
   }
   return DiagnoseFewRequests(sources, service, busiest);
 }

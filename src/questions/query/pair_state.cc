@@ -188,7 +188,8 @@ pb::PairState PairStates::Of(ServiceId from, ServiceId to) const {
   if (test != nullptr) state.set_asked(test->asked());
   // Another chain may pass the delay that this one doesn't.
   if (test != nullptr && test->through().empty() && direct != nullptr && direct->no_delay) test = nullptr;
-  const Path path = test != nullptr ? PathOf(*test) : Search(from, to);
+  const bool is_call = direct != nullptr && !direct->leap && !direct->no_delay;
+  const Path path = test != nullptr ? PathOf(*test) : is_call ? Path{from, to} : Search(from, to);
   if (path.empty()) return worded(kUnrelated);
   for (const ServiceId id : path) state.add_path(graph_.name(id));
   const auto name_step = [&](size_t step) {

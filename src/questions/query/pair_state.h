@@ -1,9 +1,9 @@
 // Every ordered pair of services has one state: its wait is proved, it is shown not to wait, it is being
 // tested, or it is blocked. `why`, `coverage` and `test` all get it here.
 //
-// A pair is judged by one chain of calls: that of its open test, or else the one with the fewest obstacles.
-// It is blocked by the first call on that chain that holds can't test. A state claims nothing unless it is
-// "proved".
+// A pair is judged by one chain of calls: that of its open test, or else the direct call, or else the one
+// with the fewest obstacles. It is blocked by the first call on that chain that holds can't test. A state
+// claims nothing unless it is "proved".
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
