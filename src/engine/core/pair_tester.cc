@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "engine/core/hold_window.h"
@@ -94,7 +95,8 @@ Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading rea
     if (flip.at < 0 || end > output.until) continue;
     outputs_read += static_cast<double>(output.outputs.size()) * (end - flip.at) / output.until;
     if (flip.at > bets.scored_until) continue;
-    if (const int level = LevelOf(Score(input, flip, output, reading)); level != 0)
+    const double score = Score(input, flip, output, reading);
+    if (const int level = LevelOf(surest_ == 0 ? score : surest_ * std::tanh(score / surest_)); level != 0)
       tally.Add(flip.coin, level);
   }
   // A wide law on a busy channel has thousands of outputs for each trial. The next span then has only its

@@ -20,6 +20,10 @@ size_t LearningWork(size_t messages, size_t testers);
 // a span is scored with what earlier ones taught. Each reading of the law has bets of its own.
 class PairTester {
  public:
+  PairTester() = default;
+  // Its bets bend each score to within this, which keeps their order.
+  explicit PairTester(float surest) : surest_(surest) {}
+
   // Tallies the input's trials. The test must be promising().
   Tally Bet(const Stream& input, const Stream& output, pb::Reading reading = pb::WHOLE);
   // The guess that Bet() makes of one of them: above 0 for a mark.
@@ -65,6 +69,7 @@ class PairTester {
   uint32_t spans_ = 0;
   float promise_ = 0;
   float trust_ = 1;
+  float surest_ = 0;  // unless 0
 };
 
 }  // namespace ripplemap

@@ -24,6 +24,7 @@ struct Scene {
   Offset answer_gets = kHold;  // of its hold
   // The record says that, this long after the request, some of the answer got none of the hold.
   uint32_t told_unheld_after = 0;
+  double in_step = 0;  // the share of the calls that a neighbour makes at that time, whatever is held
   int handshake_turns = 0;
   bool says_goodbye = false;
   pb::Briefing briefing;
@@ -81,7 +82,8 @@ struct Scene {
     if (random() % 50 == 0) swap.coin = {.odds = kOddsOfSwap, .hold_us = kHold, .marked = random() % 2 == 0};
     const bool on_answer = swap.coin.flipped() && !swap.coin.marked;
     if (on_answer) swap.unheld_after_us = told_unheld_after;
-    const Offset read = at + (swap.coin.marked ? kHold : 0);
+    const bool moves = in_step == 0 || !std::bernoulli_distribution(in_step)(random);
+    const Offset read = at + (swap.coin.marked && moves ? kHold : 0);
     const Offset cause = sequel ? read + 2000 + (on_answer ? answer_gets : 0) : read;
     span.channels[1].requests.push_back(Stamp(cause + Between(300, 340)));
     for (int turn = 0; turn < handshake_turns + (says_goodbye ? 2 : 0); ++turn) {
@@ -96,6 +98,11 @@ struct Scene {
 };
 
 TEST(Drives, ACallThatFollowsTheRequestIsProved) { EXPECT_GT(Scene().Run(), kProof); }
+
+TEST(Drives, CallsThatOnlyKeepStepProveNothingAndHideNoOthers) {
+  EXPECT_LT((Scene{.in_step = 1}.Run()), kNoSign);
+  EXPECT_GT((Scene{.in_step = 0.5}.Run()), kProof);
+}
 
 TEST(Drives, ConnectionsTieAWrongClockForPooledRequestsToo) {
   EXPECT_GT((Scene{.clock_ahead = -9000, .drift_ppm = 200, .new_connections = 0.05}.Run()), kProof);

@@ -1,11 +1,11 @@
 #include "engine/drives/instance_tests.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <tuple>
 
 #include "engine/core/evidence.h"
-#include "engine/core/market.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
@@ -21,11 +21,19 @@ constexpr Micros kMemory = 10 * kMinute;
 // A turn is passed over if the next has these shares of its requests, and of its promise.
 constexpr double kMostlyFollows = 0.7;
 constexpr double kTellsAsMuch = 0.4;
-// A hold that overruns in a stall makes its host rest, so more than this many a second prove less.
-constexpr double kMostHoldsPerSecond = 1;
-// A test gets no holds until, at that rate, they would gather this much in little more than its age.
+// A law also counts the calls that only keep step with the requests, such as those of a neighbour that the
+// same client asks at once. No hold moves those, so a sharp law's scores are far too sure.
+constexpr float kSurestScore = 2;
 constexpr double kNatsOfProof = 16;
-constexpr Micros kFirstPatience = 100 * kSecond;
+// Each hold may overrun in a stall and rest its host, so a host can make only some hundreds in an hour. The
+// tests that need fewest must get those first. A test gets holds once it needs no more than kFirstHolds, and
+// one more for each second of its age. It gets them slowly unless it needs few.
+constexpr double kFirstHolds = 5000;
+constexpr double kFewHolds = 200;
+constexpr double kQuickHoldsPerSecond = 1;
+constexpr double kSlowHoldsPerSecond = 0.4;
+// A bet opens a test, which raises every claim's threshold. One that would need more holds is not worth that.
+constexpr double kMostHolds = 80'000;
 
 // The two holds of a swap differ by some tens of microseconds, and a very sharp law would see that. So each
 // request is moved back by two random times of up to this, which is less where the ticks blur too.
@@ -33,9 +41,16 @@ constexpr Offset BlurOf(Offset tick) { return std::max(750 - tick / 2, 250); }
 // How far it is moved back in all, on average.
 constexpr Offset LeadOf(Offset tick) { return tick + kFitError + BlurOf(tick); }
 
+// With a fair coin a hold tells a quarter of what a rare mark does, and at most the coin's one bit.
+double InformationOf(const PairTester& tester) {
+  constexpr double kMostOfCoin = 0.5;
+  return std::min(tester.Information(kLongHold) / 4, kMostOfCoin);
+}
+
 // Contention with a neighbour only moves that one's calls, and gives a law that adds none.
 bool IsWorthBets(const std::unique_ptr<PairTester>& tester) {
-  return tester != nullptr && tester->promising() && tester->law().adds_outputs();
+  return tester != nullptr && tester->promising() && tester->law().adds_outputs() &&
+         InformationOf(*tester) * kMostHolds >= kNatsOfProof;
 }
 
 // Where a request's lags are counted from. No coin affects it.
@@ -147,37 +162,30 @@ void InstanceTests::Run(std::span<const Swap> swaps, const Calls& calls, Offset 
           DescribeTest(requests, *output, std::max(tester->law().likeliest() - requests.lead, 1), *evidence);
       }
       if (requests.inputs.empty()) continue;
-      if (tester == nullptr) tester = std::make_unique<PairTester>();
+      if (tester == nullptr) tester = std::make_unique<PairTester>(kSurestScore);
       tester->Learn(requests, output, work);
     }
   }
 }
 
-// With a fair coin a hold tells a quarter of what a rare mark does, and at most the coin's one bit.
 double InstanceTests::Information(const Test& test) const {
-  constexpr double kMostOfCoin = 0.5;
   double sum = 0;
   for (size_t turn = first_turn_; turn < kTurns; ++turn) {
-    if (IsWorthBets(test.testers[turn]))
-      sum += reported_[turn] * std::min(test.testers[turn]->Information(kLongHold) / 4, kMostOfCoin);
+    if (IsWorthBets(test.testers[turn])) sum += reported_[turn] * InformationOf(*test.testers[turn]);
   }
   return sum / std::accumulate(reported_.begin() + first_turn_, reported_.end(), 1.0);
 }
 
-// The market says how many holds the tests are worth. Requests are reported even if that is none.
+// Requests are reported even if no test is worth a hold.
 void InstanceTests::AddWish(pb::Wishes& wishes) const {
   if (open_.empty() || clients_.empty()) return;
-  Demand demand{.input = KeyOf(service_, true), .per_s = sampling_.per_s()};
+  double holds_per_s = 0;
   for (const auto& [callee, test] : open_) {
     const double information = Information(test);
-    if (information * kMostHoldsPerSecond * (kFirstPatience + test.age) / kSecond < kNatsOfProof) continue;
-    demand.needs.push_back({.claim = ClaimOf(service_, ClaimKind::kCalls, callee),
-                            .long_information = information,
-                            .age = test.age});
+    if (information * (kFirstHolds + static_cast<double>(test.age) / kSecond) < kNatsOfProof) continue;
+    holds_per_s = std::max(
+        holds_per_s, information * kFewHolds >= kNatsOfProof ? kQuickHoldsPerSecond : kSlowHoldsPerSecond);
   }
-  pb::Wishes bids;
-  AddWishes(service_, {&demand, 1}, bids);
-  const pb::TrialRule& bid = bids.list().empty() ? pb::TrialRule::default_instance() : bids.list(0).rule();
   pb::Wish& wish = *wishes.add_list();
   wish.set_kind(pb::Wish::SWAPS);
   wish.set_caller(service_);
@@ -187,12 +195,12 @@ void InstanceTests::AddWish(pb::Wishes& wishes) const {
   }
   pb::TrialRule& rule = *wish.mutable_rule();
   rule.set_share(sampling_.share());
-  constexpr double kScale = kTrialChanceScale;
-  const double chance = std::min(static_cast<double>(bid.share()) * bid.odds(),
-                                 kMostHoldsPerSecond / std::max(demand.per_s, 1.0) * kScale * kScale);
-  rule.set_odds(std::min<double>(chance / rule.share(), kTrialMaxOdds));
+  // The injector lowers this to what the budget allows. Plans stay the same for longer if it is round.
+  const double odds =
+      holds_per_s / std::max(sampling_.per_s(), 1.0) * kTrialChanceScale * kTrialChanceScale / rule.share();
+  if (odds > 0)
+    rule.set_odds(std::min<double>(std::exp2(std::round(2 * std::log2(odds)) / 2), kTrialMaxOdds));
   rule.set_longest_hold_us(kLongHold);
-  rule.set_budget_ppm(bid.budget_ppm());
   rule.set_first_turn(first_turn_);
 }
 
