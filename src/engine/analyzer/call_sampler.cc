@@ -210,7 +210,10 @@ void CallSampler::Add(const HostSpan& span, std::span<const Passing> passing) {
     SpanId& due = due_[span.owners[owner].services.front()];
     if (span.span < due) continue;
     Window window(span, owner);
-    due = span.span + SamplingPeriod(window.answers.size() + window.replies.size() + window.rows.size());
+    size_t messages = 0;
+    for (const Channel& channel : span.channels)
+      messages += channel.owner == owner ? channel.requests.size() + channel.replies.size() : 0;
+    due = span.span + SamplingPeriod(messages);
     AddTraced(window, passing);
     AddUntraced(window);
   }

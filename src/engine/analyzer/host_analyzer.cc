@@ -25,16 +25,23 @@ namespace {
 constexpr uint32_t kSpansBetweenWishes = 3;
 constexpr uint32_t kEagerSpans = 2 * kMinute / kSpanLength;
 
-// Short of CPU, services take turns by a draw that only their names and the span's number decide.
-bool HasTurn(const HostSpan& span, ServiceId service, double share) {
-  const uint64_t draw = Scatter(Scatter(uint64_t{span.host} << 32 | service) + span.span);
-  return static_cast<double>(draw >> 32) < share * 0x1p32;
+// A draw that only the span's number and `who` decide.
+bool HasTurn(SpanId span, uint64_t who, double share) {
+  return static_cast<double>(Scatter(Scatter(who) + span) >> 32) < share * 0x1p32;
 }
 
-// A chain needs all of its services at once, so they can't take turns. Each is followed for a shorter time
-// instead, as if its agent had been told so. All such times begin with the span, so they still overlap.
+// Short of CPU, a host's services take turns.
+bool HasTurn(const HostSpan& span, ServiceId service, double share) {
+  return HasTurn(span.span, uint64_t{span.host} << 32 | service, share);
+}
+
+// A chain needs all of its services at once, so they can't take turns with one another. Each is followed for
+// a shorter time instead, as if its agent had been told so. All such times begin with the span, so they still
+// overlap. A very short one would miss slow requests, so below that all hosts leave out the same spans.
 void ShortenFollowing(double share, HostSpan& span) {
+  constexpr double kShortest = 0.25;
   if (share >= 1) return;
+  if (share < kShortest) share = HasTurn(span.span, 0, share / kShortest) ? kShortest : 0;
   for (Owner& owner : span.owners) owner.followed_until = static_cast<Offset>(owner.followed_until * share);
   std::erase_if(span.traces, [&](const CallTrace& row) {
     const Offset until = span.owners[row.owner].followed_until;
@@ -82,7 +89,10 @@ struct HostAnalyzer::State {
     const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
     std::erase_if(services,
                   [&](const auto& entry) { return std::ranges::find(here, entry.first) == here.end(); });
-    answers.Mark(span);
+    answers.Mark(span, [&](const Owner& owner) {
+      return owner.services.empty() || owner.followed_until > 0 ||
+             HasTurn(span, owner.services.front(), share);
+    });
     if (TimesHolds()) chains.Analyze(catalog, briefing, span, report, own_calls.SparingNeighbours(span.host));
     if (HasTurn(span, kNoService, share)) drives.Analyze(catalog, briefing, span, tick.us(), report);
     const StreamMaker maker(span, tick.us());

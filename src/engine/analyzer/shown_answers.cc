@@ -4,7 +4,7 @@
 
 namespace ripplemap {
 
-void ShownAnswers::Mark(HostSpan& span) {
+void ShownAnswers::Mark(HostSpan& span, absl::FunctionRef<bool(const Owner&)> is_tested) {
   constexpr SpanId kLife = kDay / kSpanLength;
   std::erase_if(served_, [&](const auto& one) { return std::abs(span.span - one.second.last_seen) > kLife; });
   if (!ShowsAnswers(span.sensor)) return;
@@ -19,7 +19,7 @@ void ShownAnswers::Mark(HostSpan& span) {
     if (calls[channel.owner] || served_.contains(channel.service)) {
       Served& served = served_[channel.service];
       served.last_seen = span.span;
-      paired = served.pairing.Add(channel, span.span);
+      if (is_tested(span.owners[channel.owner])) paired = served.pairing.Add(channel, span.span);
     }
     for (size_t i = 0; i < paired.size(); ++i)
       channel.replies[i].unshown = !paired[i].answer && channel.replies[i].name != kNameOfGoodbye;
