@@ -42,3 +42,8 @@ An acknowledgement took 70 ms at the median, and 531 ms for the slowest 1%.
 **The load was faulty, which makes the lag an upper bound.** Half of the 360 portions were over 5 s late by the end, and a tenth over 35 s, since a portion needs most of a fast core.
 Their spans came as backlogs, and at any moment of a span, so the first row says little. We had checked a portion's cost on our own machine, and left no room for slower ones.
 Four portions' read-backs timed out, when all 360 read at once. The other 15.4 billion records were read back, and no claim was false. The map had 35.8% of the due calls after three minutes.
+
+## The second question
+
+Analysis now has a budget and reads ahead, hosts ship a ration, and the allocator is tcmalloc. Does the lag stay flat for ten minutes, does memory level off, and do both recover from the loss of a machine and of a site? How far from 48 cores is it?
+The senders get 100 machines this time, so that the load is on time.
