@@ -92,7 +92,8 @@ class CommandsTest(CommandCase):
         same = self.run_command("diff", "7", "7", SHOP).stdout.splitlines()
         self.assertRegex(same[0], "^No call changed from version 7")
         self.assertEqual(len(same), 3)
-        for question in ("diff 0", "critical", "blast-radius ledger", "dependencies web", "outside", "perimeter"):
+        questions = ("diff 0", "critical", "blast-radius ledger", "dependencies web", "outside", "perimeter")
+        for question in questions:
             brief = self.run_command(*question.split(), SHOP).stdout
             self.assertRegex(brief, r"\n\nNot known: .*rare calls.* --all says more.\n$")
             whole = self.run_command(*question.split(), SHOP, "--all").stdout

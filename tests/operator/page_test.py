@@ -135,7 +135,8 @@ class ChainsTest(SavedMapCase):
         lines = [" ".join(line.split()) for line in printed.splitlines()]
         self.page.open("/blast-radius?name=auth&slow=50ms")
         rows = [row.find_elements("css selector", "td") for row in self.page.find_all("tbody tr")]
-        shown = [" ".join(cell.text for cell in [*cells[1:4], cells[5]]) for cells in rows if "→" in cells[-1].text]
+        hits = [cells for cells in rows if "→" in cells[-1].text]
+        shown = [" ".join(cell.text for cell in [*cells[1:4], cells[5]]) for cells in hits]
         self.assertEqual(len(shown), 4)
         for cells, line in zip(shown, (line for line in lines if " -> " in line), strict=True):
             self.assertIn(cells, line)

@@ -34,7 +34,8 @@ class PageCase(CommandCase):
 
     def printed(self, *arguments: str, command: str = "critical") -> dict[str, list[list[str]]]:
         """Each table's rows, by its title."""
-        blocks = [block.splitlines() for block in self.run_command(command, *arguments, self.map).stdout.split("\n\n")]
+        text = self.run_command(command, *arguments, self.map).stdout
+        blocks = [block.splitlines() for block in text.split("\n\n")]
         return {
             title: [plain(cells) for line in lines[1:] if len(cells := re.split(r"  +", line.strip())) > 3]
             for title, *lines in blocks
@@ -50,7 +51,8 @@ class RankingTest(PageCase):
         estate = make_versions(1, 300, 500)[1]
         for service in estate["catalog"]["services"][1:200]:
             service["hosts"] = ["host-0", "host-1"]  # so that most of the first ten are no single point
-        users = [{"client_address": "192.0.2.9", "to": f"service-{i}", "requests_per_s": 99 * i} for i in range(50, 58)]
+        outsider = {"client_address": "192.0.2.9"}
+        users = [{**outsider, "to": f"service-{i}", "requests_per_s": 99 * i} for i in range(50, 58)]
         self.serve({**estate, "unexplained": estate["unexplained"] + users})
 
     def test_the_first_view_is_the_command(self) -> None:
@@ -88,9 +90,10 @@ class RankingTest(PageCase):
         expect("--sort=callers", "--reverse", "--match=service-2", "--single-points")
 
     def test_an_opened_group_has_a_picture_and_its_own_ranking(self) -> None:
-        self.page.driver.execute_script("location.hash = arguments[0].getAttribute('href')", self.page.find('a.group[href*="team-1"]'))
+        self.page.find('a.group[href*="team-1"] text').click()
         self.page.wait_for("Back to all groups")
-        self.assertEqual(self.shown("What their loss would hit", 6), self.printed("--group=team-1")["Services"])
+        printed = self.printed("--group=team-1")["Services"]
+        self.assertEqual(self.shown("What their loss would hit", 6), printed)
         drawn = [node.get_attribute("textContent") for node in self.page.find_all("a.node:not(.group) text")]
         self.assertEqual(len(drawn), 30)
         self.assertTrue(all(re.fullmatch(r"service-1\d\d", name or "") for name in drawn), drawn)
