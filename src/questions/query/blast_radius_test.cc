@@ -386,6 +386,15 @@ TEST(BlastRadius, AShareIsMeasuredOnlyWhileItsCallsAreAsManyAsTheyWere) {
   }
 }
 
+TEST(BlastRadius, TellsAHostWithNoAgentFromOneThatHasFallenSilent) {
+  pb::Map map = WatchedShop();
+  map.mutable_catalog()->mutable_hosts(3)->set_agentless(true);
+  map.add_unheard_hosts("db1");
+  map.add_silent_hosts("app1");
+  EXPECT_THAT(FindBlastRadius(GraphOf(map), "auth").unknowns().summary(),
+              testing::HasSubstr("calls on 1 silent host (app1); calls from 1 host with no agent"));
+}
+
 TEST(BlastRadius, WarnsThatTheMapHasStopped) {
   pb::Map map = ShopMap();
   map.mutable_stopped_since()->set_seconds(100);

@@ -45,9 +45,10 @@ std::vector<ServiceId> CalleesFirst(const Graph& graph, const Passes& passes) {
 struct Condensed {
   Condensed(const Graph& graph, const Passes& passes, std::span<const std::vector<ServiceId>> sets)
       : node_of(graph.size(), kNone) {
-    const std::vector<ServiceId> callees_first = CalleesFirst(graph, passes);
-    for (auto root = callees_first.rbegin(); root != callees_first.rend(); ++root) {
-      if (node_of[*root] == kNone) AddRing(graph, passes, *root);
+    std::vector<ServiceId> roots = CalleesFirst(graph, passes);
+    std::ranges::reverse(roots);
+    for (const ServiceId root : roots) {
+      if (node_of[root] == kNone) AddRing(graph, passes, root);
     }
     for (const std::vector<ServiceId>& set : sets) {
       for (const ServiceId id : set) Join(node_of[id], next.size());

@@ -5,10 +5,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "questions/query/grouping.h"
 #include "questions/query/headlines.h"
 #include "questions/query/losses.h"
+#include "questions/query/names.h"
 
 namespace ripplemap::query {
 namespace {
@@ -60,7 +62,11 @@ class Lister {
       : graph_(graph),
         question_(question),
         match_(absl::AsciiStrToLower(question.match)),
-        groups_(by.empty() ? std::vector<std::string>(graph.size()) : GroupsOf(graph, by)) {}
+        groups_(by.empty() ? std::vector<std::string>(graph.size()) : GroupsOf(graph, by)) {
+    if (!question.group || question.group->empty() || std::ranges::count(groups_, question.group) > 0) return;
+    const std::set<std::string> known(groups_.begin(), groups_.end());
+    throw UnknownName("group", *question.group, std::vector(known.begin(), known.end()));
+  }
 
   // Each of these two returns how many rows fit the question.
   uint32_t ListServices(const std::vector<Loss>& services, bool entry_points, Rows& rows) const {

@@ -78,6 +78,21 @@ TEST(Critical, UsersRequestsCountOnceWherePathsMeet) {
   EXPECT_THAT(NamesIn(ranking.entry_points()), ElementsAre("web"));
 }
 
+TEST(Critical, UsersAreNotCappedByAGuessFromConnectionsNorRuledOutBehindACallInDoubt) {
+  pb::Map map = WatchedShop();
+  AddWait(map, "web", "orders", 1);
+  (*map.mutable_requests_per_s())["orders"] = 0.1;
+  (*map.mutable_request_ranges())["orders"].set_low(0.05);
+  On("app1", "", AddSeen(map, "", "auth")).set_requests_per_s(10);
+  AddWait(map, "auth", "ledger", 1);
+  const pb::Ranking ranking = RankByLoss(GraphOf(map), {});
+  EXPECT_EQ(RowOf(ranking.services(), "orders").words().users_per_s(), "~10");
+  for (const char* name : {"auth", "ledger"}) {
+    EXPECT_EQ(RowOf(ranking.services(), name).words().users_per_s(), "up to 10");
+    EXPECT_EQ(RowOf(ranking.services(), name).single_point(), "host");
+  }
+}
+
 TEST(Critical, SortsAndFilters) {
   const Graph graph = GraphOf(ShopMap());
   const auto names = [&](const RankingQuestion& question) {
@@ -89,6 +104,7 @@ TEST(Critical, SortsAndFilters) {
   EXPECT_THAT(names({.single_points = true, .group = "pay"}), ElementsAre("ledger"));
   EXPECT_THAT(names({.group = "west", .by = "site"}), ElementsAre("ledger", "reports"));
   EXPECT_THAT(names({.list = "hosts"}), ElementsAre());
+  EXPECT_THROW(names({.group = "pey"}), UnknownName);
   EXPECT_THROW(names({.by = "tema"}), UnknownName);
   EXPECT_THAT(RankByLoss(GraphOf({}), {}).summary(0), testing::StartsWith("No service is known"));
 }

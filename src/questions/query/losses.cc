@@ -13,23 +13,36 @@ constexpr int kMostPasses = 4;
 bool MayFail(const Call& step) { return !step.no_delay && !step.optional; }
 bool Waits(const Call& step) { return (step.waits() || step.traced) && !step.optional; }
 
+// Whether traffic comes in whose caller may be any of some services, or that may be no call.
+bool HasCallsInDoubt(const Graph& graph, ServiceId id) {
+  return std::ranges::any_of(graph.UnexplainedInto(id), [](const Channel* channel) {
+    return !channel->IsKnownCall() && !channel->IsFromNoService() && !channel->rate.stopped();
+  });
+}
+
 // Users' requests are divided among a service's calls as all of its requests are. Those that come by two
-// paths count twice, up to all that the service gets, and all that its entry points get.
+// paths count twice, up to all that its entry points get, and all that it may get itself. Its best guess is
+// no such limit, since that may count only new connections.
 std::vector<Interval> EstimateUsers(const Graph& graph, const CallerSums& sums) {
   std::vector<Interval> users(graph.size(), Interval::Exactly(0));
+  ServiceSet in_doubt(graph.size());  // no user is known to reach these, but any may
   bool moved = true;
   for (int pass = 0; pass < kMostPasses && std::exchange(moved, false); ++pass) {
     for (const ServiceId id : sums.callers_first) {
       Interval by_calls = graph.IsEntryPoint(id) ? graph.UsersRequestsTo(id) : Interval::Exactly(0);
       Interval by_leaps = Interval::Exactly(0);  // these pass over calls that are counted
+      bool behind_doubt = false;
       for (const Call& step : graph.StepsInto(id)) {
         if (!MayFail(step)) continue;
         const Interval part = users[step.other] * step.rates.share;
         step.leap ? by_leaps = Max(by_leaps, part) : by_calls += part;
+        behind_doubt |= in_doubt[step.other];
       }
-      const Interval most =
-          Min(sums.of_service[id].users_per_s, Interval::Exactly(graph.RequestsTo(id).high));
-      const Interval now = Min(Max(by_calls, by_leaps), most);
+      const double own = graph.RangeOfRequestsTo(id).high;
+      Interval now =
+          Min(Min(Max(by_calls, by_leaps), sums.of_service[id].users_per_s), Interval::Exactly(own));
+      in_doubt[id] = now.high == 0 && (behind_doubt || HasCallsInDoubt(graph, id));
+      if (in_doubt[id]) now.high = own;
       moved |= std::exchange(users[id], now) != now;
     }
   }
@@ -78,7 +91,9 @@ void SetCounts(const CallerSum& hit, const CallerSum& waiting, uint32_t down, Lo
   loss.entry_points = hit.entry_points;
 }
 
-bool IsNeeded(const Loss& service) { return service.hit + service.entry_points > 0; }
+bool IsNeeded(const Loss& service) {
+  return service.hit + service.entry_points > 0 || service.users_per_s.high > 0;
+}
 
 }  // namespace
 
@@ -122,7 +137,8 @@ Losses::Losses(const Graph& graph) : services(graph.size()) {
     loss.down = std::move(down[place]);
     std::ranges::sort(loss.down, IsWorse, [this](ServiceId id) -> const Loss& { return services[id]; });
     for (const ServiceId id : loss.down) {
-      loss.users_per_s = Min(loss.users_per_s + users[id], hit.of_set[place].users_per_s);
+      const Interval most = Max(hit.of_set[place].users_per_s, Max(loss.users_per_s, users[id]));
+      loss.users_per_s = Min(loss.users_per_s + users[id], most);
       if (IsNeeded(services[id]))
         loss.single_point = !is_site ? "host" : all.has_several_sites() ? "site" : "";
     }

@@ -39,9 +39,10 @@ uint32_t Select(const google::protobuf::RepeatedPtrField<Entry>& entries, const 
 
 constexpr std::string_view kSummaryLead = "Not known: ";
 
-std::string Summarize(const pb::Unknowns& unknowns) {
+std::string Summarize(const pb::Unknowns& unknowns, size_t agentless) {
   std::vector<std::string> parts = {"rare calls"};
   if (unknowns.silent_host_count() > 0) parts.push_back("calls on " + SilentHosts(unknowns));
+  if (agentless > 0) parts.push_back(fmt::format("calls from {} with no agent", Count(agentless, "host")));
   if (unknowns.untested_count() > 0)
     parts.push_back("calls by " + Count(unknowns.untested_count(), "untested service"));
   if (const size_t unproved = unknowns.unexplained_count() + unknowns.unresolved_count(); unproved > 0)
@@ -121,14 +122,23 @@ pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t
       List(*channel.traffic, OutlookOf(graph, channel).remedy, *unknowns.mutable_unexplained());
     unknowns.set_unexplained_count(unknowns.unexplained_count() + 1);
   }
+  size_t agentless = 0;
   for (HostId host = 0; host < graph.catalog().host_count(); ++host) {
     if (!graph.IsSilent(host) || !relevance.silent_host(host)) continue;
+    // Nothing is expected of these, and they must not hide a host that has fallen silent.
+    if (graph.catalog().host(host).agentless() && graph.IsUnheard(host)) {
+      ++agentless;
+      continue;
+    }
     if (unknowns.silent_host_count() < kUnknownsListed)
       unknowns.add_silent_hosts(graph.catalog().host(host).name());
     unknowns.set_silent_host_count(unknowns.silent_host_count() + 1);
   }
+  if (agentless > 0)
+    unknowns.add_notes(Count(agentless, "host") +
+                       " with no agent: calls from there are missing, unless they are exported or declared.");
   AddNotes(graph, unknowns);
-  unknowns.set_summary(Summarize(unknowns));
+  unknowns.set_summary(Summarize(unknowns, agentless));
   return unknowns;
 }
 
