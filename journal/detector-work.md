@@ -46,3 +46,21 @@ for a second or two.
 Each detector listed every site's pieces, ten times a second until all had sealed, so its work grew with the estate. It needs the other hosts only to know when their reply
 trials are in. Waiting for its own hosts alone would always miss the same late sealers. So it now names its hosts, and each collector adds how many seals it holds for each span. The detector
 starts when a site's sum is as high as for the span before. That sum doesn't depend on which collectors hold the copies. A detector still holds the whole catalog.
+
+## Fetching ahead
+
+At ten times Kestrel, each thread fetched one host's span and then analysed it, and no span began before the last had ended. Detectors were 30% idle and two minutes behind.
+
+| change | why |
+| --- | --- |
+| Twelve threads only fetch, up to 1,024 batches ahead, across the spans of a pass. One thread for each core analyses whatever is ready | A slow collector or a large host holds up no other host. An [earlier try](bugs/detectors-fall-behind-on-idle-cores.md) kept the barrier between spans |
+| Hosts on the same collectors are fetched in one call, 24 batches at a time | A call costs a collector 0.2 ms, and a real network 2 to 10 ms |
+| Hosts with one span go first, and backlogs are cut so that a pass ends in time | Late hosts held up punctual ones. Their lateness no longer counts as the detector's lag either |
+| Polls ask only for the counts of seals | They named all of a detector's hosts to each collector, up to ten times a second |
+| A listing or a request for trials gives the last collector 100 ms, or as long again as the others took | Every batch is on two |
+| Collectors leave out the trials of their peers' copies, unless one has failed to answer | Each trial came twice |
+| Reports are divided by the thread that made them | That was done under the lock that all threads need |
+| Collectors are asked once a second whether they live, and not four times | It was 5% of six detectors' time at an eighth of Kestrel |
+
+These went in together, and loopback shows little of them. Fetching and trials were 5% of the detectors' samples before and 5% after, of a total that [fell to under half](a-ration-of-messages.md).
+Passes still don't overlap, so each begins with two round trips in which no core works.

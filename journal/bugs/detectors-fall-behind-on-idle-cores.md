@@ -1,6 +1,6 @@
 # At ten times the usual size, detectors fall behind on idle cores
 
-State: open
+State: fixed
 
 **Found by** the agent (a model), in [the run at that size](../full-size.md). `status` says how far behind they are, and their hosts' holds pause if no span is analysed for 12 s.
 
@@ -19,6 +19,6 @@ We copied that on one machine, by stopping three collectors for 2.9 s of every 5
 
 The lag still grew, and half of the core was still idle, so we took it out again. The machine was busy, and the leader often had no word from the detectors, so these runs may have had a second cause.
 
-**Left to try.** Reading ahead across passes, on idle machines. A collector's reads could also have a thread of their own for their sockets.
+**Fix.** Detectors [fetch ahead of their analysis](../detector-work.md#fetching-ahead), with no barrier between spans, and [shed tests](../a-ration-of-messages.md#the-budget) when they are short of CPU.
 
-**Test.** Expected to fail: `Detecting.KnownIssueNoSpanIsReadUntilTheLastIsAnalysed`. It shows the likely cause, and not the lag.
+**Tests.** `Detecting.LaterSpansAreFetchedWhileOneIsAnalysed`, which replaces the one that was expected to fail, `ASlowFetchHoldsUpNoOtherHost` and `ABacklogThatWouldTakeLongIsCaughtUpWithFewerTests`. They show the causes, and not the lag at that size.

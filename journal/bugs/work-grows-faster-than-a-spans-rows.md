@@ -1,6 +1,6 @@
 # Some work on a span grew with the square of its rows
 
-State: partly fixed
+State: fixed
 
 **Found by** the agent (a model), with a test that counts basic blocks at 200 and 1,600 rows. It covers decoding, resolving, analysing and summing, for eight kinds of row.
 
@@ -10,6 +10,7 @@ State: partly fixed
 
 **Test.** `Growth.EightTimesASpansRowsTakeTheSameWorkForEachRow`. It failed for those three before the fix.
 
-**Still open.** While a service's calls are unproved, each pair of its callees has a test, so that work grows with their square. The test took 71 s with a service that called 1,600 others for 13 spans, most of it there. A limit on pairs would change what can be proved, and none was tried. Expected to fail: `Growth.KnownIssueAServicesWorkGrowsFasterThanItsCallees`.
+**Pairs of callees.** While a service's calls were unproved, each pair of its callees had a test. That took 71 s for 13 spans of a service that called 1,600 others. Each open call is now paired with about 32 at a time, and keeps the best.
+The tests are `Growth.AServicesWorkGrowsNoFasterThanItsCallees`, which was expected to fail before, and `Questions.APairAmongManyCalleesIsFoundWhenItsTurnComesAndThenKept`.
 
 **Cost.** Two small tables for each span.
