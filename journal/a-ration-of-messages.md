@@ -41,7 +41,18 @@ All rows but the first also sample the estimates, as below. Figures are for each
 Whole records bought next to nothing. On a channel with an input every 50 µs, a rare call's lag hardly stands out however much is recorded.
 Shorter following does cost: a rare chain's proof takes a fixed number of rows.
 
-FOLLOWING
+That shows on a busy mesh whose chains can be followed: `generate --services 100 --hosts 38 --rate 2.5e5 --seed 811`, with `simulate --no-stalls`. The `depends` are those with a gain of a half or more.
+
+| code; following | seed; seconds | due calls | `depends` | indirect ones |
+| --- | --- | --- | --- | --- |
+| 612a58a6, before all this; 8,000 and 32,000 | 3; 420 | 87.7% | 51.7% | 35 of 85 |
+| 4d68a5f3; 4,000 and 10,000 | 3; 420 | 88.9% | 44.5% | 24 |
+| 177ae9dc; 8,000 and 32,000 | 2; 300 | 84.8% | 27.8% | 7 |
+| 177ae9dc; 8,000 and 12,000 | 2; 300 | 83.1% | 26.3% | 7 |
+| 177ae9dc; 4,000 and 10,000 | 2; 300 | 84.4% | 25.8% | 6 |
+
+**So on hosts with over 2,000 requests and calls a second, `depends` come later, by 2 to 7 points at equal times.** We took that for 44% fewer rows, at about a microsecond each. The first pair of rows also differs in how long steps are kept, which was not run apart.
+Following only the requests that have an unproved call would get both, but the agent would have to choose them.
 
 ## Each other change
 

@@ -281,8 +281,8 @@ void Pass::Analyze(const std::stop_token& stop, const std::function<void(SpanId)
     work.unfinished = work.jobs.size();
     FormGroups(span, work.jobs, groups);
   }
-  std::ranges::stable_partition(groups,
-                                [](const Group& group) { return group.jobs[0].host->spans.size() == 1; });
+  std::stable_partition(groups.begin(), groups.end(),
+                        [](const Group& group) { return group.jobs[0].host->spans.size() == 1; });
   Conveyor conveyor;
   std::set<SpanId> begun;
   for (const Group& group : groups) {
