@@ -70,7 +70,7 @@ class FeedEngine {
     const int64_t nanos = trial_nanos_ + decode_nanos_ + resolve_nanos_ + analysis_nanos_;
     const nlohmann::ordered_json figures = {
         {"minute", spans_ / kMinuteSpans},
-        {"cores", nanos / 60'000'000 / 1e3},
+        {"cores", std::round(static_cast<double>(nanos) / 6e7) / 1e3},
         {"ns_a_message", nanos / std::max<uint64_t>(messages_, 1)},
         {"for_each_host_and_span",
          {{"bytes", each(bytes_)},

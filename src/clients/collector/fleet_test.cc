@@ -4,6 +4,7 @@
 #include <atomic>
 #include <future>
 
+#include "clients/collector/fleet.h"
 #include "clients/collector/site_client.h"
 #include "formats/records/codec.h"
 #include "plumbing/pki/authority.h"
@@ -13,7 +14,9 @@
 namespace ripplemap {
 namespace {
 
-// Holds every piece. A read of span 0 lasts until it is released.
+constexpr SpanId kSpanWithGap = 1000;  // nobody has h1's
+
+// Holds every other piece. A read of span 0 lasts until it is released.
 class Holder final : public pb::Collector::Service {
  public:
   Holder(const Authority& authority, const std::string& name, absl::Notification& begun,
@@ -23,25 +26,36 @@ class Holder final : public pb::Collector::Service {
         released_(released),
         server_("127.0.0.1:0", authority.Issue(identity_), {this}),
         link_{.name = name,
-              .channel = Dial(server_.address(), identity_, authority.Issue(identity_), kMinute)} {}
+              .channel = Dial(server_.address(), identity_, authority.Issue(identity_), kMinute),
+              .patience = kMinute} {}
 
   grpc::Status Read(grpc::ServerContext*, const pb::ReadRequest* request,
                     grpc::ServerWriter<pb::ReadReply>* writer) override {
-    const pb::Piece& piece = request->pieces(0);
     ++reads;
-    if (piece.span() == 0 && !begun_.HasBeenNotified()) {
+    if (request->pieces(0).span() == 0 && !begun_.HasBeenNotified()) {
       begun_.Notify();
       released_.WaitForNotification();
     }
     pb::ReadReply reply;
-    reply.add_batches(EncodeBatch({.header = {{piece.span(), piece.host(), piece.boot()}}}));
+    for (const pb::Piece& piece : request->pieces()) {
+      if (piece.host() != "h1" || piece.span() != kSpanWithGap)
+        reply.add_batches(EncodeBatch({.header = {{piece.span(), piece.host(), piece.boot()}}}));
+    }
     writer->Write(reply);
+    return grpc::Status::OK;
+  }
+
+  grpc::Status List(grpc::ServerContext*, const pb::ListRequest*, pb::Inventory* reply) override {
+    if (slow) released_.WaitForNotificationWithTimeout(absl::Seconds(10));
+    reply->set_caught_up(caught_up);
     return grpc::Status::OK;
   }
 
   const CollectorLink& link() const { return link_; }
 
   std::atomic<int> reads = 0;
+  std::atomic<bool> slow = false;  // to list
+  std::atomic<bool> caught_up = true;
 
  private:
   const Identity identity_;
@@ -77,6 +91,32 @@ TEST_F(TwoHolders, TheOneThatIsBusyIsSpared) {
   for (SpanId span = 1; span <= 10; ++span) Read(span, 0);
   released_.Notify();
   EXPECT_EQ(busy.reads, 1);
+}
+
+TEST_F(TwoHolders, ManyPiecesTakeOneCallAndOneThatIsGoneSpoilsNoOther) {
+  Fleet fleet({first_.link(), second_.link()});
+  const auto fetch = [&](SpanId span) {
+    const PieceCopies one = {.id = {span, "h1", 1}, .holders = {{0, {0, 1}}}};
+    const PieceCopies other = {.id = {span, "h2", 1}, .holders = {{0, {0, 1}}}};
+    return fleet.Fetch(std::array{&one, &other});
+  };
+  EXPECT_EQ(fetch(1)[0].batches.size(), 1);
+  EXPECT_EQ(first_.reads + second_.reads, 1);
+  const std::vector<Fleet::Fetched> fetched = fetch(kSpanWithGap);
+  EXPECT_NE(fetched[0].failure, "");
+  EXPECT_EQ(fetched[1].failure, "");
+  EXPECT_EQ(fetched[1].batches.size(), 1);
+}
+
+TEST_F(TwoHolders, AListingGoesOnWithoutTheSlowOneUnlessTheOtherMayLackBatches) {
+  second_.slow = true;
+  EXPECT_EQ(client_.ListPromptly(1, 2, {}).unreachable, std::vector<std::string>{"second"});
+  first_.caught_up = false;
+  const auto release = std::async(std::launch::async, [&] {
+    SleepFor(kSecond);
+    released_.Notify();
+  });
+  EXPECT_TRUE(client_.ListPromptly(1, 2, {}).unreachable.empty());
 }
 
 }  // namespace
