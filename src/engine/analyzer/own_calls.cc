@@ -45,6 +45,30 @@ Requests RequestsTo(ServiceId service, const HostSpan& span) {
   return requests;
 }
 
+// Whether any owner on this host that passes the test calls the service.
+bool IsCalledBy(const auto& test, ServiceId service, const HostSpan& span) {
+  const auto is_call = [&](const auto& calls) {
+    return !calls.inbound && calls.service == service && test(calls.owner);
+  };
+  return std::ranges::any_of(span.channels, is_call) || std::ranges::any_of(span.other, is_call);
+}
+
+// Whether the call has no known owner, and goes to a known program on this host that is seen to pass nothing
+// to the service. A tunnel's or a forwarder's traffic is like that, and would otherwise spare every service
+// here.
+bool EndsAtKnownProgram(const OtherTraffic& call, ServiceId service, const HostSpan& span) {
+  if (call.inbound || call.service != kNoService || call.owner != kUnknownOwner || call.peer != span.host)
+    return false;
+  bool is_known = false;
+  for (const UnlistedServer& server : span.unlisted_servers) {
+    if (server.port != call.server_port || !server.path.empty()) continue;
+    const auto is_it = [&](uint32_t owner) { return owner == server.owner || owner == kUnknownOwner; };
+    if (server.owner == kUnknownOwner || IsCalledBy(is_it, service, span)) return false;
+    is_known = true;
+  }
+  return is_known;
+}
+
 // A call comes back within moments, so one span shows both of its ends.
 std::set<Client> OwnClients(ServiceId service, const Catalog& catalog, const HostSpan& span) {
   std::optional<Requests> found;
@@ -80,6 +104,7 @@ std::set<Client> OwnClients(ServiceId service, const Catalog& catalog, const Hos
     // A connection has no owner until it sends, and its requests then get an entry of their own.
     const bool is_idle = other.kind == OtherTraffic::Kind::kOpen && span.sensor == Sensor::kOwners;
     if (owner == kUnknownOwner && (other.count == other.silent || is_idle)) continue;
+    if (EndsAtKnownProgram(other, service, span)) continue;
     from_its_hosts |= std::ranges::count(hosts, other.peer) > 0;
     if (requests().clients.contains(PeerOf(other))) own.insert(PeerOf(other));
   }
@@ -108,6 +133,13 @@ std::set<Client> UnsureClients(ServiceId service, const Catalog& catalog, const 
     return !there.empty() && !(by_unix && std::ranges::count(there, service) > 0);
   });
   return unsure;
+}
+
+// A call that seems to end at a known program may go on through another that is no service.
+bool MayPassTwoProxies(ServiceId service, const HostSpan& span) {
+  const auto ends = [&](const OtherTraffic& call) { return EndsAtKnownProgram(call, service, span); };
+  const auto is_no_service = [&](uint32_t owner) { return span.owners[owner].services.empty(); };
+  return std::ranges::any_of(span.other, ends) && IsCalledBy(is_no_service, service, span);
 }
 
 // An unknown owner's calls are left out: those of a neighbour may well lead to the service.
@@ -159,6 +191,7 @@ bool OwnCalls::Add(const Catalog& catalog, const HostSpan& span) {
     Clients clients = std::move(clients_[service]);
     std::set<Client> own = OwnClients(service, catalog, span);
     std::set<Client> unsure = UnsureClients(service, catalog, span);
+    if (MayPassTwoProxies(service, span)) unsure.emplace(span.host, Address());
     AddListedProxies(service, catalog, span, returning_, own, unsure);
     news |= Remember(own, span.span, clients.own);
     news |= Remember(unsure, span.span, clients.unsure);

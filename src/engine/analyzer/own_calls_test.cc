@@ -74,6 +74,22 @@ TEST_F(FindingOwnCalls, NorIsAnOldConnectionToAnUnlistedServerUntilItSends) {
   EXPECT_EQ(Next(), "app edge");
 }
 
+TEST_F(FindingOwnCalls, NorIsANamelessCallToAKnownProgramThatPassesNothingBack) {
+  constexpr uint32_t kTunnel = 3;
+  constexpr uint32_t kCron = 4;
+  span_.owners.insert(span_.owners.end(), {{.name = "tunnel"}, {.name = "cron"}});
+  span_.other = {{.kind = OtherTraffic::Kind::kOutside, .peer = kApp, .server_port = 443, .count = 900}};
+  span_.unlisted_servers = {{.owner = kTunnel, .port = 443}};
+  Calls(kSides, kFront, kApp);
+  EXPECT_EQ(Next(), "");
+  EXPECT_EQ(Unsure(), "");
+  Calls(kCron, kFront, kApp);
+  EXPECT_EQ(Next(), "");
+  EXPECT_EQ(Unsure(), "app");
+  Calls(kTunnel, kFront, kEdge);
+  EXPECT_EQ(Next(), "app edge");
+}
+
 TEST_F(FindingOwnCalls, NorIsANewOne) {
   span_.other = {{.kind = OtherTraffic::Kind::kOutside, .peer = kApp, .count = 1, .silent = 1}};
   EXPECT_EQ(Next(), "");

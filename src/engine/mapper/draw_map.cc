@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <set>
 
@@ -329,6 +330,15 @@ void ListClaims(const MapSources& sources, const Claims& claims, ServiceId servi
   }
 }
 
+// A service that may call itself spares at least the clients on its own hosts.
+bool Spares(const MapSources& sources, ServiceId callee, ServiceId caller) {
+  const std::span<const HostId> hosts = sources.catalog.HostsOf(callee);
+  return std::ranges::any_of(hosts,
+                             [&](HostId host) { return sources.planner.HasOwnClients(callee, host); }) &&
+         std::ranges::all_of(sources.catalog.HostsOf(caller),
+                             [&](HostId host) { return std::ranges::count(hosts, host) > 0; });
+}
+
 }  // namespace
 
 void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
@@ -340,7 +350,8 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
     ListClaims(sources, sources.claims, id, map);
     ListClaims(sources, sources.dependencies.claims(), id, map);
     sources.dependencies.ListTraces(sources.catalog, id, map);
-    sources.dependencies.open_tests().List(sources.catalog, id, map);
+    sources.dependencies.open_tests().List(sources.catalog, id, std::bind_front(Spares, std::cref(sources)),
+                                           map);
     ListUnexplained(sources, section, map);
     ListService(sources, id, map);
   } else {

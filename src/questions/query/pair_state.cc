@@ -156,7 +156,7 @@ PairStates::Finding PairStates::Judge(const Path& path, const pb::OpenTest* test
     return at(weakest,
               met == Obstacle::kNoHolds ? WhyNoHolds(path[weakest], path[weakest + 1]) : Finding{met});
   }
-  if ((is_going && met == Obstacle::kNone) || met == Obstacle::kPaused ||
+  if ((is_going && met == Obstacle::kNone) || met == Obstacle::kPaused || met == Obstacle::kOwnClients ||
       (met == Obstacle::kWentOn && path.size() > 2))
     return {.obstacle = met, .step = weakest};
   // Few requests or none can be tested along the whole path, so one of its steps may be why.

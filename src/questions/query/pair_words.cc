@@ -86,6 +86,10 @@ Words WordsFor(Obstacle obstacle) {
     case Obstacle::kExemptNeighbour:
       return {"{0} shares a host with an exempt service, so no reply to that host is held",
               "Run it on another host too, or give that service a budget."};
+    case Obstacle::kOwnClients:
+      return {
+          "{1} may call itself through its own hosts, so it holds no reply to them, and {0} runs only there",
+          "Run {0} on another host too, or add the unlisted servers on those hosts to the catalog."};
     case Obstacle::kUnseen:
       return {"the call from {0} to {1} is declared, but no agent has seen it",
               "Run an agent on the hosts of {0}."};

@@ -142,7 +142,7 @@ void OpenTests::Brief(ServiceId id, pb::Briefing& briefing) const {
   }
 }
 
-void OpenTests::List(const Catalog& catalog, ServiceId from, pb::Map& map) const {
+void OpenTests::List(const Catalog& catalog, ServiceId from, Spares spares, pb::Map& map) const {
   const auto listed = listed_.find(from);
   if (listed == listed_.end() || catalog.service(from).retired()) return;
   for (const Steps::Progress& progress : listed->second.tests) {
@@ -156,7 +156,11 @@ void OpenTests::List(const Catalog& catalog, ServiceId from, pb::Map& map) const
     test.set_statistic(progress.statistic);
     test.set_threshold(std::ceil(threshold_));
     if (progress.seconds_left > 0) test.set_seconds_left(std::round(progress.seconds_left));
-    test.set_obstacle(std::string(NameOf(progress.obstacle)));
+    const Steps::Through& through = progress.through;
+    const bool is_spared = progress.obstacle == Obstacle::kNoHolds &&
+                           spares(progress.step == 0 ? progress.origin : through[progress.step - 1],
+                                  progress.step < through.size() ? through[progress.step] : from);
+    test.set_obstacle(std::string(NameOf(is_spared ? Obstacle::kOwnClients : progress.obstacle)));
     test.set_requests_per_s(Rounded(progress.ways_per_s));
     test.set_asked(progress.asked);
   }

@@ -36,7 +36,9 @@ class OpenTests {
 
   // Adds what the analyzers of the service's hosts are to know.
   void Brief(ServiceId id, pb::Briefing& briefing) const;
-  void List(const Catalog& catalog, ServiceId from, pb::Map& map) const;
+  // `spares` tells whether a callee never holds its replies to any of a caller's hosts.
+  using Spares = absl::FunctionRef<bool(ServiceId callee, ServiceId caller)>;
+  void List(const Catalog& catalog, ServiceId from, Spares spares, pb::Map& map) const;
   // The services for which each of those two has changed since the last call.
   absl::btree_set<ServiceId> TakeNewlyBriefed() { return std::exchange(newly_briefed_, {}); }
   absl::btree_set<ServiceId> TakeAdvanced() { return std::exchange(advanced_, {}); }
