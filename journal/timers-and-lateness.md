@@ -50,6 +50,9 @@ Timing the later steps one by one can't help, because the noise is in the very c
 A process with frequent timers of its own loses its long waits. With a tick every 100 ms, 53% of replies before 31 ms of work were released, and 37% before 55 ms. A wait with more work than the tick's period is neither proved nor traced.
 With the JVM's own threads left out, a default JVM had the same median patience as one without statistics, 47 ms, which was that tick's.
 
+Half an hour of `generate --services 60 --hosts 24 --rate 3000 --seed 8102` proved 69 `depends` where it had proved 74, none false. The median width of a gain's interval rose from 1.01 to 1.19 gains, and 63 of 64 held.
+That is one run of each, and the later build also shares its marks differently, with a third fewer holds.
+
 ## Traces, gains and "no delay passed"
 
 - **A trace needs that its kind is sometimes released,** in 3% of its linked calls. Even a saturated event loop has 4% or more, and no false scene has any. This ended the wrong traces of all the testers' false scenes. A trace also lapses if answers overtake over a tenth as many replies as are linked.

@@ -2,9 +2,9 @@
 
     cluster.py SECONDS RUNTIME:CELL...
 
-It fails if a call that nobody awaits gets a `depends` edge. It needs root, and takes the runtimes that are one
-process reached by plain HTTP. BIN_DIR is the folder of the programs, and KEEP a new one for
-`ripplemesh replay`.
+It fails if a call that nobody awaits gets a `depends` edge, or if the machine was too busy for any hold. It
+needs root, and takes the runtimes that are one process reached by plain HTTP. BIN_DIR is the folder of the
+programs, and KEEP a new one for `ripplemesh replay`.
 """
 
 import asyncio
@@ -62,7 +62,8 @@ def start(network: Network, scene: str, port: int) -> list[dict[str, Any]]:
     network.start("data", f"{name}-callees", sys.executable, "-B", __file__, "callees", scene, data, port)
     network.start("app", name, "env", "-C", folder, *move(runtime.commands[0]).split())
     network.start("users", f"{name}-users", sys.executable, "-B", __file__, "users", scene, app, port)
-    callees = [{"name": f"{name}-{end}", "port": port + 1 + i, "hosts": ["data"]} for i, end in enumerate("bc")]
+    ports = {f"{name}-b": port + 1, f"{name}-c": port + 2}
+    callees = [{"name": callee, "port": its, "hosts": ["data"]} for callee, its in ports.items()]
     return [{"name": name, "port": port, "hosts": ["app"]}, *callees]
 
 
@@ -104,6 +105,9 @@ def main(seconds: float, scenes: list[str]) -> None:
         keep(cluster, Path(os.environ["KEEP"]))
     false = [scene for scene in scenes if "depends" in said[scene] and "B" not in cell_of(scene).awaited]
     assert not false, f"false edges: {false}"
+    holds = cluster.agent_totals()["holds"]
+    print(f"{holds} holds")
+    assert holds > 0, "nothing was tested"
 
 
 if __name__ == "__main__":

@@ -52,7 +52,7 @@ SLACK = [
     Cell("false-optional", "optional", 0, 25, c_ms=(38, 42), awaited="C"),
     Cell("false-padded", "padded", 0, 25, awaited=""),
 ]
-# The same, where the timeout is a task that closes the socket. Its thread mostly sleeps for an earlier request's.
+# The same, where a task closes the socket. Its thread mostly sleeps for an earlier request's task.
 WATCHDOG = [
     Cell("false-job", "job", 0, 25, c_ms=(130, 170), awaited="C"),
     Cell("false-padded", "padded", 0, 25, awaited=""),
@@ -68,6 +68,7 @@ class Runtime:
 
 
 LEAN_JVM = "-XX:+UseSerialGC -XX:-UsePerfData"
+DEFAULT_JVM = "-XX:+UseG1GC -XX:+PerfDisableSharedMem"  # with more threads of its own
 JAVA = (
     f"java -Xmx256m {LEAN_JVM} -XX:TieredStopAtLevel=1 -Dhttp.maxConnections=100"
     " -Dsun.net.httpserver.nodelay=true -Djava.util.concurrent.ForkJoinPool.common.parallelism=4 Server"
@@ -85,9 +86,10 @@ TO_PHP = (
 )
 VARNISH = "varnishd -F -j none -n /run/varnish -a 127.0.0.1:8000 -f /run/apps/varnish.vcl -s malloc,16m -t 0"
 RUNTIMES = {
-    "java-threads": Runtime([f"{JAVA} threads"], TRUE + no_wait("timer reuse combine single hidden any") + WATCHDOG + [PAD], JAVAC),
-    # With the collector and the statistics that a JVM has by default.
-    "java-default": Runtime([f"{JAVA} threads".replace(LEAN_JVM, "-XX:+UseG1GC -XX:+PerfDisableSharedMem")], TRUE, JAVAC),
+    "java-threads": Runtime(
+        [f"{JAVA} threads"], [*TRUE, PAD, *no_wait("timer reuse combine single hidden any"), *WATCHDOG], JAVAC
+    ),
+    "java-default": Runtime([f"{JAVA.replace(LEAN_JVM, DEFAULT_JVM)} threads"], TRUE, JAVAC),
     "java-sync": Runtime([f"{JAVA} sync"], TRUE + no_wait("forget timer reuse combine single any"), JAVAC),
     "java-async": Runtime([f"{JAVA} async"], TRUE + no_wait("forget timer compute"), JAVAC),
     "node": Runtime(["node server.js"], TRUE + no_wait("forget timer commit compute") + SAME_TURN),

@@ -50,6 +50,10 @@ class WitnessesTest(unittest.TestCase):
     def test_java_with_timers_that_no_request_is_seen_to_set(self) -> None:
         self.check("java-threads", {}, "hidden job padded")
 
+    def test_the_jvms_own_timers_are_passed_over(self) -> None:
+        # Those alone would leave a third, beside the service's timer.
+        self.check("java-default", {"nap-20": 0.5}, callees="B")
+
     def test_go(self) -> None:
         self.check("go-http", {"light-0": 0.2}, "forget timer compute")
 

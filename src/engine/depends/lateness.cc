@@ -11,8 +11,8 @@ namespace ripplemap {
 namespace {
 
 constexpr uint64_t kAddedBetweenSummaries = 8;
-// A verdict is wrong at most once in this many tests. That bound is reached only where the times vary by much more
-// than a hold, and few calls absorb a delay, so there that verdict takes more evidence.
+// A verdict is wrong at most once in this many tests. That bound is reached only where the times vary by much
+// more than a hold, and few calls absorb a delay, so there that verdict takes more evidence.
 constexpr float kOdds = 10;
 constexpr float kOddsToAbsorbInNoise = 100;
 constexpr float kMostMarks = 32;
