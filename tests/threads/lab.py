@@ -17,7 +17,7 @@ import shutil
 import subprocess
 import sys
 from collections import Counter, defaultdict
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -32,6 +32,7 @@ FOLLOW = Path(os.environ.get("BIN_DIR", HERE.parents[1] / "build/bin")) / "follo
 APPS = Path("/run/apps")
 UNKNOWN, IGNORED, LINKED, RELEASED = range(4)
 WARMING_REQUESTS = 150
+TIMER_MARGIN_US = 5000  # as in the agent
 
 
 class Row(NamedTuple):
@@ -44,6 +45,7 @@ class Row(NamedTuple):
     closed: int
     resumed: int
     answered: int
+    patience: int
 
 
 @dataclass
@@ -54,9 +56,14 @@ class Score:
     calls: Counter[str]
     witnesses: dict[str, Counter[int]]
     misplaced: int = 0
+    timed: Counter[str] = field(default_factory=Counter)  # linked calls whose answers came after a timer
 
     def share(self, callee: str, witness: int) -> float:
         return self.witnesses[callee][witness] / max(self.calls[callee], 1)
+
+    def untimed_share(self, callee: str) -> float:
+        """Of the releases. The services have a timer every 100 ms, which a slow machine lets spoil more."""
+        return self.witnesses[callee][RELEASED] / max(self.calls[callee] - self.timed[callee], 1)
 
     def false_releases(self) -> int:
         return sum(self.witnesses[callee][RELEASED] for callee in "BCFG" if callee not in self.cell.awaited)
@@ -75,6 +82,7 @@ def score(stem: Path) -> Score:
         result.calls[callee] += 1
         if row := rows.get(name):
             result.witnesses[callee][row.witness] += 1
+            result.timed[callee] += row.witness == LINKED and row.patience < row.answered + TIMER_MARGIN_US
             last = rows.get(row.answer) if inner else row
             if last and row.witness == last.witness == RELEASED and request in truth.answers:
                 first, end = truth.answers[request]

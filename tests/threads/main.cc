@@ -44,9 +44,9 @@ void Link(const std::string& path) {
   if (!file) throw Error("can't read {}", path);
   for (ThreadEvent event{}; file.read(reinterpret_cast<char*>(&event), sizeof event);) linker.Add(event);
   for (const auto& [base, row] : linker.Take(INT64_MAX)) {
-    fmt::print("{} {} {} {} {} {} {} {} {}\n", base, row.reply, row.answer, static_cast<int>(row.call),
+    fmt::print("{} {} {} {} {} {} {} {} {} {}\n", base, row.reply, row.answer, static_cast<int>(row.call),
                static_cast<int>(row.request), static_cast<int>(row.witness), static_cast<int>(row.closed),
-               row.resumed, row.answered);
+               row.resumed, row.answered, row.patience);
   }
 }
 
