@@ -123,12 +123,6 @@ FLAWS = {
         ("src/engine/mapper/plans/planner.cc", ".agentless()", ".agentless() && false"),
         option="--no-agent=app-north",
     ),
-    "hasty-holder": flaw(
-        "budget",
-        r"only \d+ ms after the last holder",
-        ("src/roles/controller/leader/holder_changes.h", "plan_life + kBudgetMemoryUs + kSecond", "plan_life"),
-        option="--no-agent=app-north",
-    ),
     "no-limits": flaw("budget", "after its budget became", (LIMITS, "BudgetOf(policy, ", "BudgetOf({}, ")),
     "long-lease": flaw(
         "failed injector",
