@@ -185,6 +185,12 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   return DiagnoseFewRequests(sources, service, busiest);
 }
 
+// A flow record counts a connection once, so the count says nothing of the requests in a pool.
+void AddRequests(const HostTraffic& host, const HostTraffic::Flow& flow, SpanId until, RateSum& sum) {
+  sum.Add(flow.requests, until);
+  if (host.sensor == Sensor::kConnections && flow.open_connections > 0) sum.AddPool();
+}
+
 RateSum RequestsTo(const MapSources& sources, ServiceId service) {
   RateSum sum;
   DistrustUnnamed(sources.catalog, service, sum);
@@ -193,8 +199,9 @@ RateSum RequestsTo(const MapSources& sources, ServiceId service) {
     const SpanId until = host.CountedUntil(sources.now);
     sum.AddHost(until);
     if (!host.CountsAll()) sum.AddUncounted();
-    host.ForEachFlow(Side::kRequests, service,
-                     [&](const FlowKey&, const HostTraffic::Flow& flow) { sum.Add(flow.requests, until); });
+    host.ForEachFlow(Side::kRequests, service, [&](const FlowKey&, const HostTraffic::Flow& flow) {
+      AddRequests(host, flow, until, sum);
+    });
     // A request over a Unix socket is recorded only as its caller's call.
     host.ForEachFlow(Side::kCalls, service, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
       if (!key.path.empty()) sum.Add(flow.requests, until);
@@ -283,7 +290,7 @@ void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb
     if (!host.CountsAll()) calls.AddUncounted();
     host.ForEachFlow(Side::kCalls, ToOf(key), [&](const FlowKey& flow_key, const HostTraffic::Flow& flow) {
       if (flow_key.caller() == FromOf(key)) {
-        calls.Add(flow.requests, until);
+        AddRequests(host, flow, until, calls);
       } else if (flow_key.CouldBeFrom(FromOf(key))) {
         calls.AddPossible(flow.requests);
       }

@@ -89,6 +89,18 @@ TEST_F(Drawing, AnExportersPoolHasNoKnownLead) {
   EXPECT_EQ(map_.unexplained(0).lead(), pb::UNTIMED);
 }
 
+TEST_F(Drawing, AnExportersConnectionsAreNoRateOfRequestsWhileSomeArePooled) {
+  sensor_ = Sensor::kConnections;
+  flows_[kData] = {RequestsTo(kStore)};
+  Pass(10 * kMinute);
+  EXPECT_GT(map_.requests_per_s().at("store"), 0);
+  flows_[kData][0].set_open_connections(4);
+  Pass(kHour);
+  EXPECT_EQ(map_.requests_per_s().at("store"), 0);
+  EXPECT_GT(map_.request_ranges().at("store").low(), 0);
+  EXPECT_FALSE(map_.request_ranges().at("store").has_high());
+}
+
 TEST_F(Drawing, WhoTookRequestsAtAnUnlistedPortStaysListedThroughARestart) {
   pb::HostReport report = ReportOf(kData);
   report.set_span(++span_);

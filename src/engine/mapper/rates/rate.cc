@@ -212,7 +212,7 @@ void RateSum::DistrustChangesUntil(Micros time) {
 double RateSum::per_s() const {
   SteadyAverage sum = From(first_trusted_beat_);
   if (sum.changed && first_beat_of_change_ > first_trusted_beat_) sum = From(first_beat_of_change_);
-  return sum.sure && unsure_per_s_ <= kMostUnsure * sum.per_s() ? sum.per_s() : 0;
+  return sum.sure && !has_pool_ && unsure_per_s_ <= kMostUnsure * sum.per_s() ? sum.per_s() : 0;
 }
 
 std::optional<pb::FewCalls> RateSum::few_calls() const {

@@ -107,6 +107,11 @@ class RateSum {
   void AddPossible(const Rate& rate);
   // Notes that there may be any more requests than the rows have counted.
   void AddUncounted() { bounded_ = false; }
+  // The same, where there are likely to be. The rate is then unknown, and its range has only a lower end.
+  void AddPool() {
+    bounded_ = all_counted_ = false;
+    has_pool_ = true;
+  }
   // Leaves out the counts up to then, of which some may have gone to other rows.
   void DistrustUntil(Micros time);
   // The same, but only if the counts have a change.
@@ -138,6 +143,7 @@ class RateSum {
   double unsure_messages_per_s_ = 0;
   bool all_counted_ = true;
   bool bounded_ = true;
+  bool has_pool_ = false;
 };
 
 }  // namespace ripplemap
