@@ -98,3 +98,52 @@ All on seed 1.
 | No holds for a test that could not finish in about its age | 56.5%, with a third of the holds, and 6% at rest | Yes |
 | Five times as patient, with shorter holds that yield to other rules | 59%, with twice the holds | No. Runs differ by about as much |
 | Bets also where requests only move calls, and add none | 55% | No |
+
+## Where the rest goes
+
+Seed 1 missed 114 of its 262 due calls after an hour, and 66 after six hours. Each is counted in the first row that fits.
+
+| missed call | an hour | six hours | why |
+| --- | --- | --- | --- |
+| Most of its calls are pooled | 22 | 21 | They have no start times |
+| Its caller multiplexes | 30 | 13 | Only the requests on connections of their own can be swapped |
+| Its lag spreads over 20 ms | 8 | 6 | A hold of 2.5 ms tells next to nothing |
+| Its lag spreads over 5 ms | 26 | 17 | It needs thousands of holds |
+| The others | 28 | 9 | Few of the requests make the call, neighbours make many like it, or the caller is so quiet that it earns about 100 holds an hour |
+
+**A wrong guess:** that the unused 99% of the budget was the lever. A host can't spend it. About 2 holds in 1,000 overrun in a stall, and each overrun rests the host for four times as long as the last.
+Three holds a second proved less than one. With no stalls at all, nine times the holds took seed 1 only from 58% to 66%.
+
+**Scores were too sure.** One test should have won 15 nats from its 447 holds, and won 6. A log of its trials showed that a quarter of the marks had a call exactly where an unheld request would have put it.
+The client had asked a neighbour at the same moment, and the law had learned that neighbour's calls too. Such a mark scored −4, and a right one +2, so no stake suited both. Scores are now bent to within 2.
+
+These are the due calls driven after an hour on seeds 1, 2 and 3, which have 902 in all. Runs of one setting differ by about 5 on each seed, so only the larger steps mean anything.
+
+| change | driven | holds, in thousands | overruns |
+| --- | --- | --- | --- |
+| None | 148, 115, 194 | 66 | 129 |
+| Holds for any test that needs up to 5,000, and not 100, at first (seed 1 alone) | 154 | 44 | 86 |
+| That, and scores within 2 | 161, 116, 203 | 134 | 234 |
+| The same within 1.2, and no bets on hopeless laws | 156, 118, 200 | 143 | 241 |
+| Within 2, with each law cut off where it has 80% of its information | 152, 120, 199 | 127 | 217 |
+| Within 2, at three holds a second | 132, 118, 195 | 164 | 285 |
+| Within 2, at 0.4 holds a second | 159, 120, 197 | 119 | 201 |
+
+The governor then began to pace each host's holds, so these are not comparable with those:
+
+| change | driven | holds, in thousands | overruns |
+| --- | --- | --- | --- |
+| None | 148, 111, 197 | 66 | 134 |
+| Scores within 2, tests of up to 5,000, and one hold a second for a test that needs under 200, or else 0.4, without the market (f7886089) | 147, 116, 200 | 118 | 219 |
+| **The same for tests of up to 500 at first** | 146, 114, 193 | 77 | 102 |
+| Up to 5,000, at 0.7, and one a second up to 1,500 | 149, 116, 202 | 119 | 258 |
+| Up to 5,000, at 0.7, by rules that yield | 136, 113, 189 | 103 | 165 |
+
+So more holds gain one or two points, and double the overruns, each of which breaks the promise. We chose the thriftier setting, which proves as much as before with a quarter fewer overruns.
+The test seems to be near what holds of 2.5 ms can tell, and the mesh matters more than any constant.
+
+Three ways were thought through, and not built:
+
+- **Taking an earlier call's duration out of a wide lag.** The score would then read that call's start, which the coin moves, so an unrelated call could be proved.
+- **Leaving late answers unheld.** A sham would cost nothing, and requests that overlap could be tried. But truth would then rest on the clock's fit to within a millisecond or two.
+- **Outputs timed by B's agent.** It is the only way to pooled calls. But the holder and B's agent share no stamps to fit their clocks by, and a detector would have to read two hosts' records for one test.

@@ -11,8 +11,8 @@ Call a *path* one host's calls to one instance.
    The leader cuts every plan to this, whatever a shard with an older catalog asks. A crash changes no holder, so no exchange is held twice.
 2. **The instance's 2%.** Each caller keeps the server's own kind of account, on its own calls. No call is in two accounts. Within a clock minute counts only grow, so if each holder was within 2% at its last hold, the sum is within 2% now.
 3. **Not the sliding 60 s.** One caller's old holds can outlast the calls that paid for them while another caller holds. The credit bounds that: in any stretch a caller's address holds at most 2% of its calls, plus four. The promise says so.
-4. **The caller's 2% and 5 ms.** The hold is also charged as one request to the instance for which the calling process has answered. That account then makes no such hold for ten longest requests. It makes none while a held request of its own is unanswered, and
-   doesn't hold an answer whose request was open during one. So a request that is answered within a second meets one hold by its own agent.
+4. **The caller's 2% and 5 ms.** The hold is also charged to the instance for which the calling process has answered, as all of its open requests. That account then makes no such hold until those are answered, nor for ten longest requests.
+   It makes none while a held request of its own is unanswered, and doesn't hold an answer whose request was open during one. So a request meets one hold by its own agent. [A bug](bugs/a-held-call-delays-any-open-request.md) led to this rule, and has its limits.
 5. **A change of holder.** Nobody holds the host's exchanges for 63.4 s: the life of a plan, an account's memory and a second. So no minute of either kind has holds by both.
 6. **The coin.** Two accounts have two locks. The caller's is asked before the trial and again after it, for a sham as for a mark, and a refusal voids either.
 
@@ -44,6 +44,10 @@ Call a *path* one host's calls to one instance.
 We took a process that has never answered to be serving no request. An independent tester (a model) ran a server that forks for each connection, whose children make their calls before their only answer, and 3 to 3.8% of its requests were held.
 Such a process is now charged like its parent, or like the parent's earlier forks. Test: `HeldCalls.AServiceThatForksForEachRequestPaysToo`.
 
+That forking server then got no edge in seven minutes, where the same code with threads got all of its edges from six holds. We suspected that its holds were lost. A log of the market's bids showed two live tests, and both weak:
+0.04 to 0.09 nats for a held request, since a fork takes an uneven few milliseconds, and 0.06 to 0.34 for a held reply, since only the last of six is followed by the answer. At 11 holds a minute that is 5 to 25 minutes.
+The threaded server's call was proved by its wait, whose test needs linked threads. We changed nothing, and did not run it to a proof.
+
 At first every new leader waited again for each host that had ever changed holder. A fault run of 330 s with 110 faults then had no hold by any caller, since no leader lasted 63 s. It passed, and showed nothing.
 Now a new leader waits only if the catalog was applied in the last ten minutes, and the fault checker starts with the callers holding.
 
@@ -72,4 +76,4 @@ With the older test of waits, which needed far more marks, the same setting prov
 No holder changed in the first, most likely because its leaders kept failing. Each run broke another promise. The first gave an older revision of the settings once, under a partial cut of the controllers.
 The second lacked connections on the hosts whose containers call each other, as 0.5.0 does with no such host.
 
-The simulator doesn't spare a call while a held request of the caller's is unanswered, nor the answer that waited, so it holds a little more than the kernel.
+The simulator doesn't follow which of a caller's requests are open, so it holds more than the kernel.

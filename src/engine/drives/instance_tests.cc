@@ -28,7 +28,7 @@ constexpr double kNatsOfProof = 16;
 // Each hold may overrun in a stall and rest its host, so a host can make only some hundreds in an hour. The
 // tests that need fewest must get those first. A test gets holds once it needs no more than kFirstHolds, and
 // one more for each second of its age. It gets them slowly unless it needs few.
-constexpr double kFirstHolds = 5000;
+constexpr double kFirstHolds = 500;
 constexpr double kFewHolds = 200;
 constexpr double kQuickHoldsPerSecond = 1;
 constexpr double kSlowHoldsPerSecond = 0.4;
