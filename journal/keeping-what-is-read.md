@@ -68,7 +68,36 @@ The second commit also syncs as soon as the disk is free, where the first paused
 Recall was 48% in all six, with no false claim and every record read back. The targets were 3 TB and 20 ms, and both are missed.
 We expected the pause to set the tail, as it does for collectors alone. Here it set the median, and the tails overlap. Our guess is that collectors wait for a core while the detectors analyse a span.
 
-## What is left
+## Down to 3 TB
 
-Connections take 4 bytes at each end, so 2 million a second take 2.8 TB a day in two copies, whatever else goes. Rounding their times to milliseconds when they are thinned would leave about a third, but would change what queries print.
-Reply trials keep their names, which no query prints.
+Connections took 4 bytes at each end, so 2.3 million a second took 3.2 TB a day in two copies, whatever else went. All but the last row are computed from the shares above.
+
+| option | TB a day | verdict |
+| --- | --- | --- |
+| Drop the reply trials' names, which no query prints | 3.9 | Not enough |
+| And code connections at their entropy, of 3.2 bytes | 3.4 | Not enough, and every column would be coded again |
+| Round starts and durations to 0.1 ms | 2.7 | A short connection's duration is what someone would look up |
+| **Drop the names, and round only starts, down to the millisecond** | 2.9 | Chosen. Two hosts' clocks differ by more than that, and exporters give no more |
+
+So **a query of records over 15 minutes old now prints other starts than it did,** and the promise says so. A longer `message_retention_minutes` keeps them.
+
+These are the mean of three spans of one site of Kestrel, from `bench pipeline --seed 7301 --sites 1 --services 1333 --hosts 500 --rate 3.3e6 --seconds 45 --beforehand`:
+
+| | as sent | thinned before | thinned now |
+| --- | --- | --- | --- |
+| MB | 130.8 | 41.7 | 27.7 |
+| Bytes for a connection | 3.98 | 3.98 | 2.81 |
+| Bytes for a reply trial | 9.4 | 9.4 | 4.3 |
+| ns to thin a byte | | 1.4 | 1.6 |
+
+That run's day went from 1.34 to 0.92 TB, and the same ratio takes Kestrel's 4.25 to 2.9.
+
+The first version took 2.7 ns a byte. It now copies the columns that don't change as bits, skips the messages without decoding them, and reads columns through a copy of the reader that stays in registers.
+
+Multiples of 1,000 cost as many bits as any number, so a column can now have a unit. It stands where a width of 127 would, which 0.5.0 refuses with an error. A mark in the notes would have let 0.5.0 print wrong times. Its collectors still store and sum such batches.
+
+## Under faults
+
+`ripplemesh faults --message-minutes 1` thins during the run. The checker takes a batch's rounded form only once its messages have had their time, and counts the thinned copies. A log is first thinned after two or three minutes, so the short runs of the test suite meet none.
+
+FAULTS

@@ -29,3 +29,5 @@ We did not build these:
 - A longer pause between commits. It would trade away the 50 ms target for acknowledgements.
 
 At 15,000 hosts, a collector's peak memory grew from 0.5 to 2.1 GB in four minutes. The read buffers were our only guess, and the run above did not bear it out, so **that is untraced**.
+
+The [next attempt](collectors-at-ten-times.md) took up these leads.

@@ -63,7 +63,7 @@ class SpanLedger {
   mutable std::mutex mutex_;
   std::map<SpanId, uint32_t> batches_;
   std::map<std::string, Acknowledged> acknowledged_;  // by host
-  SpanId first_acknowledged_ = kMaxSpan;  // bounds on all those
+  SpanId first_acknowledged_ = kMaxSpan;              // bounds on all those
   SpanId end_acknowledged_ = 0;
   SpanId first_kept_ = 0;
   Micros agreed_time_ = 0;
