@@ -45,7 +45,6 @@ void WriteService::Start() {
     ingest_.Tick();
     const Micros now = SystemClock().Steady();
     ShowCrowding(now);
-    helpers_.Tick(now);
     for (AgentSession* session : owing_) session->ShowLife(now);
     return true;
   });

@@ -9,7 +9,6 @@
 #include "roles/collector/server/committer.h"
 #include "roles/collector/server/forwarder.h"
 #include "roles/collector/server/ingest.h"
-#include "roles/collector/server/poll_helpers.h"
 #include "roles/collector/server/service.h"
 
 namespace ripplemap {
@@ -61,7 +60,6 @@ class WriteService {
   std::unique_ptr<Committer> committer_;
   Forwarder forwarder_;
   Ingest ingest_;
-  PollHelpers helpers_;
   std::vector<std::weak_ptr<AgentSession>> sessions_;
   size_t sweep_at_ = 0;
   std::optional<Micros> crowded_at_;
