@@ -14,3 +14,5 @@ State: fixed
 The tests are `Growth.AServicesWorkGrowsNoFasterThanItsCallees`, which was expected to fail before, and `Questions.APairAmongManyCalleesIsFoundWhenItsTurnComesAndThenKept`.
 
 **Cost.** Two small tables for each span.
+
+**It came back once.** The requests that a sidecar took were summed anew for each client host. The same test failed, and they are now summed once for each channel.

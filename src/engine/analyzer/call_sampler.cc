@@ -58,9 +58,10 @@ std::vector<float> RequestsBefore(Offset end, const Channel& channel, const Host
     if (request.at >= end) break;
     ++requests[request.peer];
   }
+  const std::vector<uint32_t> taken = TakenBySidecar(span, channel);
   for (size_t i = 0; i < requests.size(); ++i) {
     const Channel::Peer& peer = channel.peers[i];
-    const uint32_t others = peer.extra_turns + (channel.inbound ? TakenBySidecar(span, channel, peer) : 0);
+    const uint32_t others = peer.extra_turns + taken[i];
     requests[i] *= 1 - static_cast<float>(others) / static_cast<float>(std::max(peer.requests, 1U));
   }
   return requests;

@@ -92,8 +92,10 @@ void CallTeller::AddRequests(const HostSpan& span, const Channel& served,
   Instance& instance = instances_.at(served.service);
   pb::HostCalls::Instance& untold = instance.untold;
   float count = 0;
-  for (const Channel::Peer& peer : served.peers) {
-    const uint32_t requests = peer.requests - peer.extra_turns - TakenBySidecar(span, served, peer);
+  const std::vector<uint32_t> taken = TakenBySidecar(span, served);
+  for (size_t i = 0; i < served.peers.size(); ++i) {
+    const Channel::Peer& peer = served.peers[i];
+    const uint32_t requests = peer.requests - peer.extra_turns - taken[i];
     count += static_cast<float>(requests);
     untold.set_sure_requests(untold.sure_requests() +
                              static_cast<float>(requests - std::min(peer.doubtful, requests)));

@@ -45,16 +45,21 @@ absl::flat_hash_map<ServiceId, uint32_t> SecondArrivals(const HostSpan& span) {
   return again;
 }
 
-uint32_t TakenBySidecar(const HostSpan& span, const Channel& served, const Channel::Peer& peer) {
-  uint32_t redirected = 0;
-  for (const Channel::Use& use : served.uses)
-    redirected += use.redirected && use.peer == peer.host ? use.requests : 0;
+std::vector<uint32_t> TakenBySidecar(const HostSpan& span, const Channel& served) {
+  absl::flat_hash_map<HostId, uint32_t> redirected;
+  for (const Channel::Use& use : served.uses) {
+    if (served.inbound && use.redirected) redirected[use.peer] += use.requests;
+  }
   const auto passes_them_on = [&](const Channel& calls) {
     return !calls.inbound && calls.service == served.service && MayBeSidecars(calls, span) &&
            std::ranges::count(calls.peers, span.host, &Channel::Peer::host) > 0;
   };
-  if (redirected == 0 || std::ranges::none_of(span.channels, passes_them_on)) return 0;
-  return std::min(redirected, peer.requests - peer.extra_turns);
+  std::vector<uint32_t> taken(served.peers.size());
+  if (redirected.empty() || std::ranges::none_of(span.channels, passes_them_on)) return taken;
+  std::ranges::transform(served.peers, taken.begin(), [&](const Channel::Peer& peer) {
+    return std::min(redirected[peer.host], peer.requests - peer.extra_turns);
+  });
+  return taken;
 }
 
 uint32_t TrafficSummary::Number(const Owner& owner) {

@@ -18,8 +18,9 @@ namespace ripplemap {
 // For each service, how many of its requests from its own host only pass on one that has arrived before.
 // Those are its calls to itself, and those of a sidecar, to which its clients are redirected.
 absl::flat_hash_map<ServiceId, uint32_t> SecondArrivals(const HostSpan& span);
-// How many of the peer's requests went to a sidecar, whose own requests to the service stand for them.
-uint32_t TakenBySidecar(const HostSpan& span, const Channel& served, const Channel::Peer& peer);
+// For each peer, how many of its requests went to a sidecar, whose own requests to the service stand for
+// them.
+std::vector<uint32_t> TakenBySidecar(const HostSpan& span, const Channel& served);
 
 // Adds up who called whom on one host, for the mapper's table of seen calls. None of it is evidence.
 class TrafficSummary {
