@@ -40,7 +40,7 @@ def delayed(network: Network, rules: Sequence[Rule], milliseconds: float) -> Ite
             server = network.start(host, "delay", sys.executable, "-B", Path(__file__), milliseconds)
             undo.callback(server.wait)
             undo.callback(server.kill)
-            undo.callback(time.sleep, 0.1 + milliseconds / 1000)  # packets that are still queued would be lost
+            undo.callback(time.sleep, 0.1 + milliseconds / 1000)  # or queued packets would be lost
             retry(lambda: require_queue(host))
         for host, chain, matches in rules:
             rule = [chain, *matches, "-j", "NFQUEUE"]

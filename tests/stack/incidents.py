@@ -43,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--calm", type=float, default=10, metavar="MINUTES")
     parser.add_argument("--faults", type=int, default=20, help="how many to draw")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--only", nargs="+", metavar="KIND:SERVICE", help=f"of {', '.join(sorted(set(KINDS)))}")
+    parser.add_argument("--only", nargs="+", metavar="KIND:SERVICE", help="such as freeze:cache or lag:dns")
     parser.add_argument("--load", type=float, default=1, help="multiplies the users' request rates")
     options = parser.parse_args()
     services = ESTATES[options.estate].description.services
@@ -93,8 +93,9 @@ def inflicted(estate: Estate, kind: str, name: str) -> Iterator[None]:
         estate.kill(name)
         yield
     elif kind == "lag":
+        addresses = estate.network.addresses
         rules = [
-            (host, "PREROUTING", ["-d", estate.network.addresses[host], "-p", protocol, "--dport", service["port"]])
+            (host, "PREROUTING", ["-d", addresses[host], "-p", protocol, "--dport", service["port"]])
             for host in service["hosts"]
             for protocol in ("tcp", "udp")
         ]

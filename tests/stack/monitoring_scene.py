@@ -82,14 +82,15 @@ def compare_cause_with_the_page(estate: Estate) -> None:
                 for rows in (body.find_elements("css selector", "tr") for body in page.find_all("tbody"))
             )
             said = estate.cluster.command("cause", "orders")
-            rows = list(csv.DictReader(estate.cluster.command("cause", "orders", "--format=csv").splitlines()))
+            sheet = estate.cluster.command("cause", "orders", "--format=csv")
+            rows = list(csv.DictReader(sheet.splitlines()))
+            columns = ("from", "to", "change", "wait", "evidence")
             return (
                 said.startswith("\n".join(lines) + "\n\n")
                 and page.find(".unknowns summary").text in said
                 and [[row[0], row[1], row[3]] for row in causes]
                 == [[row["cause"], row["change"], row["affected"]] for row in rows if row["since"]]
-                and evidence
-                == [[row[key] for key in ("from", "to", "change", "wait", "evidence")] for row in rows if row["to"]]
+                and evidence == [[row[key] for key in columns] for row in rows if row["to"]]
             )
 
         estate.wait_for("the page to equal the command", agree)

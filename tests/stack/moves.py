@@ -59,7 +59,7 @@ def draw_moves(description: Description, count: int, seed: int) -> list[tuple[li
 
 def rules_for(estate: Estate, moved: list[str]) -> list[Rule]:
     """A caller's packets get the whole round trip, since only they show whose they are."""
-    description = estate.description
+    description, addresses = estate.description, estate.network.addresses
     rules: list[Rule] = []
     for caller, callee in sorted({pair for pair, _ in description.configured_calls()}):
         if (caller in moved) == (callee in moved):
@@ -70,7 +70,7 @@ def rules_for(estate: Estate, moved: list[str]) -> list[Rule]:
             if (description, caller) == (SHOP, CONTAINER):
                 chain, source = "PREROUTING", ["-s", CONTAINER_ADDRESS]
             rules += [
-                (host, chain, [*source, "-d", estate.network.addresses[at], "-p", kind, "--dport", server["port"]])
+                (host, chain, [*source, "-d", addresses[at], "-p", kind, "--dport", server["port"]])
                 for at in server["hosts"]
                 for kind in ("tcp", "udp")
             ]

@@ -1,0 +1,37 @@
+# Planning a move
+
+## Problem
+
+An operator asked what moving some services 20 ms away would cost. The nearest answer, `blast-radius --slow`, said "0 to ~98 ms", and the truth was 166. It counts calls into the services but not out of them, and a login as one call.
+
+## Counting round trips
+
+The map has each edge's requests, and a ceiling on its client's messages. Neither is a count of round trips: a goodbye gets no answer, glibc asks for two records in one turn, and a TCP handshake is no message.
+The windows of [`cause`](finding-a-cause.md) count just that: the turns in which a client waited, and the connections that it opened. On the shop:
+
+| call | round trips by the map alone | counted |
+| --- | --- | --- |
+| nginx to `auth`, on new connections | 1 | 2.0 |
+| Go to gRPC, with pings | 2.4 to 3.5 | 1.0 |
+| psycopg2 to PostgreSQL, with TLS and a login | 7.8 | 6.2 |
+| glibc's lookups, for each that the map counts | 1 | 0.6 |
+
+So a running cluster uses the counts, and a saved map has a wider range.
+
+## From calls to entry points
+
+One pass up the graph adds each service's crossing round trips to its share of its callees'. A `depends` edge's gain says what share of a step is waited for. Where a quicker call runs beside a slower one, the estimate is that of the heavier.
+
+- **The first floor was useless:** "~9.1 ms (0.24 to 12 ms)". It multiplied the lower ends of gains, which are mostly sampling error, and divided by a ceiling on requests that counts each turn of TLS. Now a step that is shown to be in line counts whole, and the others by the heaviest.
+- **Four of the first ten moves had no estimate and no ceiling,** because a rare lookup or a cron job's burst left one rate without a best guess. The rate's range now stands in.
+- **The first ceiling was too low,** by queues: 11.8 ms were measured under a ceiling of just below that. It now allows for one shared worker that is up to half busy, which adds at most a half. No record shows a pool's size, so the answer gives the number of further open calls instead.
+
+Companions are chosen greedily, with steps for the worse allowed, since a pooler alone saves nothing and its database then saves all. A minimum cut would mostly say to move everything but the entry points.
+
+## Real delay
+
+`tests/stack/moves.py` asks first, and then delays every packet of each call that crosses. This kernel has no netem, so the delay is a netfilter queue.
+
+MOVES
+
+With 40,000 made-up services, most of them in one ring of calls, an answer took 0.4 to 0.6 s on a busy core.
