@@ -42,6 +42,7 @@ class ChangeTest : public testing::Test {
       Take(replies_, channel.replies);
       channel.peers = {
           {.host = outside_ ? kNoHost : 1, .requests = static_cast<uint32_t>(channel.requests.size())}};
+      channel.uses = {{.doubt = doubt_}};
       span_.span = SpanOf(now_);
       span_.channels.assign(channel.requests.size() + channel.replies.size() > 0, channel);
       if (reported) {
@@ -58,6 +59,7 @@ class ChangeTest : public testing::Test {
 
   HostSpan span_ = {.host = 0, .sensor = Sensor::kOwners, .owners = {{}, {.services = {kCaller}}}};
   EndedPorts ended_;
+  Doubt doubt_ = Doubt::kConfirmed;
   bool udp_ = false;
   bool outside_ = false;
   ChangeBook book_;
@@ -213,6 +215,13 @@ TEST_F(ChangeTest, QuickErrorsDoNotMakeTheUsualAnswersSlow) {
   CallSteadily(3 * kMinute, 300 * kMillisecond);
   CallSteadily(3 * kHour);
   CallSteadily(kMinute, 300 * kMillisecond);
+  EXPECT_EQ(kind(), pb::Change::NONE);
+}
+
+TEST_F(ChangeTest, CallsThatComeIntoDoubtHaveNotStopped) {
+  CallSteadily(3 * kMinute);
+  doubt_ = Doubt::kName;
+  CallSteadily(kMinute);
   EXPECT_EQ(kind(), pb::Change::NONE);
 }
 

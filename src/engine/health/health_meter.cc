@@ -63,6 +63,9 @@ void HealthMeter::AddCalls(const HostSpan& span, uint32_t owner, ServiceId calle
 void HealthMeter::AddChannel(const HostSpan& span, const Channel& channel, const Told& told) {
   pb::CallCounts counts;
   if (IsInDoubt(channel)) {
+    // Or else calls that go on would seem to have stopped.
+    const ServiceId named = ServiceOf(span.owners[channel.owner]);
+    if (named != kNoService) window_.Add(named, channel.service, CountMessages(channel));
     for (const Channel::Peer& peer : channel.peers)
       counts.set_unsure_requests(counts.unsure_requests() + peer.requests - peer.extra_turns);
     return AddCalls(span, channel.owner, channel.service, counts, channel.uses[0].doubt != Doubt::kName);
