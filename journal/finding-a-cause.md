@@ -50,11 +50,24 @@ Both were of the first build. What they showed:
 
 ## The bank
 
-BANK
+**The target, 18 of 20 faults and ten calm minutes, is not shown.** The hypervisor took 25 to 48% of the machine's CPU through both attempts, and neither was finished. No rule was changed for either.
+
+| run | calm | faults |
+| --- | --- | --- |
+| Five cores | Nobody for 156 s. Then the stealing began, the users' median rose from 22 ms to over 200, and 111 of 189 answers named slow services | A frozen memcached came first. A killed uWSGI came sixth, behind the slow services. The run was then ended |
+| Two cores, 0.3 of the load, with the later fixes | Nobody in 153 answers over ten minutes. But it had learnt a starved estate's waits of seconds, so that shows little | The same two came first, after 16 and 24 s. Then the trial's own probe timed out |
+
+The first run shows two real limits. A starved machine gives a list of its services, and not the machine. A service that has only stopped ranks below every slow one.
 
 ## Cost
 
-COST
+No BPF program changed. In the agent's process, callgrind counted these instructions for each request of a busy, timed channel, over a million made-up requests:
+
+| | on a pool | on new connections |
+| --- | --- | --- |
+| Before | 1,436 | 1,886 |
+| With the counts | 1,464 | 1,980 |
+| With tags in `LastSpeakers`, no logarithm for a latency's bucket, and two calls fewer for each message | 1,375 | 1,875 |
 
 With 40,000 made-up services and 199,000 edges in one shard, on a busy core, taking in and judging a window cost 0.65 s for each 10 s. The past took at most 174 MB, and 8 MB when saved.
 An answer took 15 ms in calm, and 0.5 to 0.7 s when all callers of the busiest service hung. Those runs were of the library, and no cluster of that size was asked.

@@ -32,6 +32,17 @@ Companions are chosen greedily, with steps for the worse allowed, since a pooler
 
 `tests/stack/moves.py` asks first, and then delays every packet of each call that crosses. This kernel has no netem, so the delay is a netfilter queue.
 
-MOVES
+**The target, nine of ten in range and a median error of 25%, is not shown.**
+
+| run | in range | median error |
+| --- | --- | --- |
+| The shop, with the first build, which the fixes above came from | 3 of the 6 that had a ceiling | 19% for those 6 |
+| The bank, at half load, after 2.3 minutes of mapping | 4 of the 8 that fitted in its time | 44% |
+
+During the bank's run the hypervisor took a quarter of the CPU. With no delay its users' mean wandered from 66 to 110 ms, where a quiet machine gives 26, and one move measured 16 ms *faster*. So the noise was as large as the effects.
+Still, five of the eight measurements were 1.5 to 2.6 times the estimate. That may be the cost of waking a stolen CPU after each delay, or a real shortfall. A quiet machine must tell. No floor was above 0, since so young a map had shown too few waits.
+Two later runs of the shop, on two cores, were ended as noise: their baselines moved by up to 240 ms.
+
+A tester found an estimate of 182 ms for a loss of 35, with six parallel calls to one callee and nothing yet proved. The range held. Until a gain is measured, all calls count as in line.
 
 With 40,000 made-up services, most of them in one ring of calls, an answer took 0.4 to 0.6 s on a busy core.

@@ -57,10 +57,10 @@ void ChangeBook::Advance(Micros now) {
 }
 
 void ChangeBook::JudgeIfDue(Edge& edge) {
-  const auto gone = std::ranges::remove_if(edge.callers, [&](const auto& caller) {
+  const auto gone = std::remove_if(edge.callers.begin(), edge.callers.end(), [&](const auto& caller) {
     return std::abs(edge.called - caller.second) > kLongestPause;
   });
-  edge.callers.erase(gone.begin(), gone.end());
+  edge.callers.erase(gone, edge.callers.end());
   absl::InlinedVector<Micros, 4> ends;
   for (const auto& [id, called] : edge.callers) {
     const auto host = hosts_.find(id);

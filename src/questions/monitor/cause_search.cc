@@ -242,7 +242,7 @@ void CauseSearch::AddStopped(ServiceId id, const Edges& edges, std::vector<Culpr
     sum.now += change.now().requests();
     sum.usual += change.usual().requests();
   }
-  const auto add = [&](ServiceId service, Edges evidence) {
+  const auto add = [&](ServiceId service, const Edges& evidence) {
     if (std::ranges::count(culprits, service, &Culprit::service) > 0) return;
     Culprit& culprit =
         culprits.emplace_back(Culprit{service, pb::Change::STOPPED, evidence, evidence.size()});
@@ -275,7 +275,7 @@ void CauseSearch::AddStopped(ServiceId id, const Edges& edges, std::vector<Culpr
   if (is_worker ? std::ranges::any_of(edges, is_starved) : !is_fed && node.stopped_into.empty()) return;
   Edges evidence = node.stopped_into;
   evidence.insert(evidence.end(), node.stopped_out.begin(), node.stopped_out.end());
-  add(id, std::move(evidence));
+  add(id, evidence);
 }
 
 std::vector<Culprit> CauseSearch::Find(const pb::HealthCounts& around) const {

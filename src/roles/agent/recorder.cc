@@ -384,7 +384,7 @@ Shipper::Timing Recorder::WriteOwned(SpanId span) {
   if (!owners.empty()) AddGuests(open.called, options_.is_hosts, owners);
 
   std::ranges::sort(open.ended);
-  open.ended.erase(std::ranges::unique(open.ended).begin(), open.ended.end());
+  open.ended.erase(std::unique(open.ended.begin(), open.ended.end()), open.ended.end());
   const Offset watched = span == first_span_ ? SinceFirstRequest(channels) : kWholeSpan;
   Shipper::Timing timing =
       shipper_.Ship(span, options_.sensor, owners, channels, watched, std::move(open.ended));
