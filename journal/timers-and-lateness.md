@@ -61,6 +61,23 @@ That is one run of each, and the later build also shares its marks differently, 
 - **A trace is no step of an inference,** and gives no lower bound.
 - ["No delay passed"](bugs/ignored-replies-delay-later-requests.md) needs later requests to be seen going on.
 
+## On real processes
+
+| Scenes, under a whole cluster | Holds | Result |
+| --- | --- | --- |
+| The testers' job under a watchdog, job in Node, padding under a watchdog, padding to a random time, shadow call and best-effort call in Go, for 130 s | Enough to prove each call | No edge and no trace |
+| A padded client above a timeout, twice | Enough to prove the lower edge | No edge, but still traced after 170 s |
+| The flushers `single`, `combine` and `hidden`, and the job, for 120 s | 4 to 12 each | No release in 8,300 calls, no edge and no trace |
+| The study's 24 other false scenes, and one more, for 100 s | Next to none, as the machine's timers ran late | No edge and no trace |
+
+The last row shows that no false witness arises. It doesn't test the four scenes whose answers follow at once, which only marks can expose.
+
+A padded handler with no timeout was proved, rightly, but still had an estimate of 1 in two runs. The verdict then needed odds of 100, which took more marks than the proof. It now needs 10 where the times are sharp.
+That, and the trace of the padded client, were checked only on scripted records, because the machine allowed no more holds.
+
+Replays of the two estates' records had no wrong row among 38 and 37 traced ones, where the bank's run had two. Rows covered 88 of 92 pairs, and 81 of 89. We had read the bank's wrong rows before we chose the rule on releases, so its figure is not an unseen one.
+A later run of the bank, with two fifths of its CPU stolen and only 9 holds, traced 72 of 89 pairs and no other. No run of 20 minutes was made.
+
 ## io_uring
 
 A server that does all its socket calls through `io_uring` had no row for 75 of 75 requests, so it gets no edge and no trace. A timeout that `io_uring` kept for plain sockets was not seen at first: 90% of replies were released beside one of 10 ms. Timers that start within `io_uring_enter` now count, and none is.
