@@ -36,7 +36,7 @@ By task, P's commits have 24% of the samples, reads of all kinds about 10%, and 
 
 | change | what it gains by itself |
 | --- | --- |
-| Readers of collectors tune gRPC's windows | A read of 4 MB takes 1.3 round trips, where it took 17 in replies of 256 KB |
+| Readers of collectors tune gRPC's windows | A read of 4 MB in replies of 256 KB takes 1.3 round trips, and 17 without it. Replies had 1 MiB before, which would take about 5. This was measured on the same library from Python, and not in a cluster |
 | A call to a peer starts 5 ms after the last, and not 50 | Not measured. It can show only where a call takes over 5 ms |
 | A stream's certificate is looked up once, and only sessions that owe an answer are visited at each tick | About 4% of H's samples |
 | Second copies share their batches' bytes, and freed memory is kept | Four fifths of the page faults. The two were not measured apart |
@@ -57,7 +57,7 @@ Collectors' own servers still have the small window. Tuning pinged an agent at 9
 | --- | --- |
 | gRPC's switch `flow_control_fixes` | One run showed half of the packets, and we kept it. That run had been starved of CPU, so its heartbeats had merged. Alone, H sent 33,200 packets without it and 33,900 with it. Removed |
 | At least 4 ms from one commit to the next | 20% fewer syncs, and the same CPU: 5.4 and 5.2 s against 5.4 and 5.0, side by side. Dropped |
-| Two more threads that read sockets while the loop is over 60% busy (HELPERS) | Flat out, 6.8 to 10.6 million records a second with them and 7.0 to 10.5 without. But the machine's host was taking a third of its CPU, and the loops were never full. **Undecided**, and reverted |
+| Two more threads that read sockets while the loop is over 60% busy (6e5e2c8d) | Flat out, 6.8 to 10.6 million records a second with them and 7.0 to 10.5 without. But the machine's host was taking a third of its CPU, and the loops were never full. **Undecided**, and reverted |
 | Pushing pieces to detectors | **Not built.** Once a read covers many hosts, all of `Read` is under 8% of the samples. A push must still encrypt and send, so it could save about 3%, and would move that work onto the event loop |
 | A lasting stream to each peer | **Not built.** Making and serving the calls is 10% of the samples, much of it their bytes. 0.5.0's collectors would need the calls beside it |
 | One heartbeat a second | Not built. The permit of 1.5 s, the plans' freshness and the list of served hosts each count on two |
@@ -80,6 +80,8 @@ These are single runs of P with the cluster on four cores and the sender on a fi
 The last row shows that the machine's other work decides these figures, so none of the three was kept. The spread has a sure cost, since every proof comes 1.5 s later.
 At full size, writes took two to three times as long within the burst as outside it, so there it may still pay. With no detector and 14 MB a second, the slowest 1% took 43 ms.
 
+The tail while a machine fails at peak was not measured again.
+
 ## What stands in the way
 
 Half of the CPU is gRPC's and OpenSSL's handling of small events, with cold caches. By the shares above, a transport of our own on TLS alone would take 41% off the bytes and about half off the hosts, and would come near 12 cores. That is an estimate.
@@ -90,6 +92,6 @@ No benchmark includes [thinning](keeping-what-is-read.md), which would take abou
 ## Exports
 
 `bench exports --seed 7304 --services 1000 --hosts 400 --rate 5e5 --spans 6 --delay 10 --nfcapd` gave 2.07 million records for each CPU second, against nfcapd's 3.26. That is 0.63 times, where the target is 2.
-Three copies of structures that had just been written in pieces stalled the processor, for about 10% of the samples. EXPORTS
+Three copies of structures that had just been written in pieces stalled the processor, for about 10% of the samples. We removed them, but **no gain was shown**. At 0.6 million records a second, while the machine's host took a third of its CPU, both builds gave 0.67 million side by side, and nfcapd 1.55.
 
 Twice nfcapd would be 150 ns a record. Receiving the datagrams takes 50, and two synced copies of a record's 12 bytes take about 140 at B's rate, before anything is decoded. nfcapd writes one copy and syncs nothing.
