@@ -45,7 +45,8 @@ These are an hour of `generate --services 400 --hosts 150 --rate 100000 --seed 5
 | 581792f2 | 353 (64.5%) | 975 | 1,150 | 552 | 342,000 | 596 | 58% |
 | 063aa37f | 384 (70.2%) | 1,076 | 1,231 | 590 | 256,000 | 415 | 28% |
 
-Both are from before a wait after long work needed a timer's witness. On real processes, the shop had 74 of 91 pairs after five minutes, with 1,462 holds. Earlier runs had 61 to 66 of 94, on a busier machine.
+Both are from before a wait after long work needed a timer's witness. On real processes, the shop had 74 of 91 pairs after five minutes, with 1,462 holds. Earlier runs had 61 to 66 of 94, on other days.
+The bank proved nothing in five minutes on three starved cores, with 20% stolen: its hosts made 212 holds, and could hold for only a fifth of the time. The old governor was not run beside it.
 
 ## Why 85% is out of reach
 

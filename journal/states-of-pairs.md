@@ -23,7 +23,15 @@
 `ripplemap test edge ledger` took 67 s on `tests/stack/depends_scene.py`, whose chain has three steps and a Unix socket. That is one run, and the scene's other pairs were proved about as soon, so it shows that the command works, and not what priority gains.
 
 The funnel counts an obstacle as true only if the estate's description has it at the very call that `why` names.
-BANK
+**The aim of nine in ten was not shown.** Each row is one run of five minutes, and neither is a fair trial:
+
+| | missed pairs | true obstacle | being tested, and gaining | not borne out |
+| --- | --- | --- | --- | --- |
+| The shop, before slow tests named what slows them | 17 | 0 | 11 | 6 |
+| The bank, on three cores with 20% stolen and a load of 350 | 89 | 59 | 2 | 28 |
+
+Five of the shop's six were being tested and had no evidence yet. The bank's hosts rested or were refused for 79% of the time, so it proved nothing at all, and most of its true obstacles say just that.
+Many of its 28 are `unlinked` or `short-holds`, which a description can't bear out, and which may be true on so starved a machine. A consumer's wait for its queue was called `unlinked`, since only a proved call shows who leads.
 
 ## The thread hooks
 

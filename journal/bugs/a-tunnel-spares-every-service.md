@@ -1,6 +1,6 @@
 # A tunnel's nameless calls spared every service on its host
 
-State: mended, and checked only by a replay.
+State: fixed
 
 On 22 virtual machines, many busy calls got no trial in eight minutes, and 27 `depends` were proved where the simulator proved over 100. Each such caller ran only on hosts of its callee.
 
@@ -8,7 +8,7 @@ Those machines pass their traffic through a local forwarder, which gets hundreds
 So every service was taken to call itself, and spared all clients on its own hosts.
 
 The wrong assumption was that nameless calls are brief, as after an agent's start. Now one doesn't count if the server's program is known, and neither that nor an unknown one is seen to call the service.
-If another program that is no service calls it, the host is only unsure, so no two nested exchanges are held. A replay of the records found 19,760 such sparings, and none with the change.
+If another program that is no service calls it, the host is only unsure, so no two nested exchanges are held. A replay of the records found 19,760 such sparings, and none with the change. It has not been run on such machines since.
 
 A service's nameless call that leaves through a local proxy, and comes back to another instance only, is no longer found.
 
