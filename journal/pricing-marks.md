@@ -36,6 +36,7 @@ M is `generate --services 120 --hosts 45 --rate 30000 --seed 7203`, for 30 minut
 | **The price of the whole host's replies, a slower pace, and fewer chains yielding** (063aa37f) | 92 | 293 | 354 | 43,300 | 71 | 12% |
 
 The rows in italics were not kept. So pacing buys fewer overruns and no recall, and the last row's three changes were not run apart.
+Keeping a yielding wish out of a mixed rule was tried later: in 15 minutes of M it gave 252 `depends` against 258, and 50 overruns against 47.
 On a mesh with half the traffic, ranking chains by their share of the caller's requests gave 137 strong pairs, and not doing so 147. It was dropped.
 
 These are an hour of `generate --services 400 --hosts 150 --rate 100000 --seed 55311`, a seed that nothing was tuned on:
@@ -60,6 +61,12 @@ With no stalls at all, the mesh with half the traffic proved 80% of its strong p
 | A callee with under 50 requests a minute | 2 |
 
 The first and the last are limits of the promise, and no market can lift them.
+
+## Two possible losses
+
+- On 22 virtual machines, a run with pacing made 5,356 holds and proved 29 `depends`, and an earlier one without it made 10,797 and proved 39. Their stalls differed, and both had [another fault](bugs/a-tunnel-spares-every-service.md).
+  But pacing may thin too much where one release in 100 is late. One overrun an hour was fitted only to the simulator's stalls.
+- A simulated mesh of 100 services with 250,000 requests a second and no stalls had 26% of its strong pairs after five minutes, against 38% before. The seeds differed, and the stricter proof came in between. The caps on dear wishes also apply to calm hosts, and may be the cause.
 
 ## Not done
 
