@@ -147,3 +147,23 @@ Three ways were thought through, and not built:
 - **Taking an earlier call's duration out of a wide lag.** The score would then read that call's start, which the coin moves, so an unrelated call could be proved.
 - **Leaving late answers unheld.** A sham would cost nothing, and requests that overlap could be tried. But truth would then rest on the clock's fit to within a millisecond or two.
 - **Outputs timed by B's agent.** It is the only way to pooled calls. But the holder and B's agent share no stamps to fit their clocks by, and a detector would have to read two hosts' records for one test.
+
+## On fresh meshes
+
+These have the same shape as above, and no constant was chosen on them.
+
+| run | due calls driven | false claims |
+| --- | --- | --- |
+| Seeds 101 to 104, an hour | 47%, 54%, 54% and 51%, against an aim of 60% | 0 of 759 |
+| Seed 101, with holds for tests of up to 5,000 at first | 50% after an hour, and 57% after six | 0 of 212 |
+| Seed 101, with 85% of links pooled, an hour | 14% | 0 of 46 |
+| Seed 101, `--placebo`, 30 minutes | None, from 19,000 holds | 0 |
+| Seed 101, `orion`, `nsdminer` and `windows` at their default thresholds, 15 minutes | 73%, 69% and 8% | 292 of 638, 177 of 451, and 4 of 29 |
+
+No day was run. Seed 101 would miss its aim of 80%: a fifth of its due calls have lags that spread over 20 ms, and most of another tenth are pooled. Seed 1 had 75% after six hours, before these changes.
+With ten short runs on other meshes, 1,727 claims had none false, and each was a true `calls` or `reaches`. That bounds the false rate to about 1 in 600, where the aim was to count 30,000.
+
+The analyzers took 22 s of CPU for 65 million simulated records with swaps in force, so 2 million a second would take 0.7 of a core. That leaves out reading and decoding them.
+
+Real runs on the same day showed little, since the hypervisor took a quarter to a third of the machine, and agents rightly refused to hold. Two runs of the demo with softflowd proved nothing, and two fault runs with `--no-agent` had no hold and broke the rule of recovery.
+Before that, `ripplemesh machines` on 17 namespaces kept every promise through a cut, with six of ten hosts on softflowd and wrong clocks. It proved 2 `drives` in four minutes. An agent that only injects can't name a call's process, so it holds no calls to a host with no agent.

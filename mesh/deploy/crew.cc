@@ -58,8 +58,8 @@ void Crew::StartSystem() {
   }
 }
 
-// Its stamps have steps of 1 ms. It reads packets only once 1,500 or so have gathered, so if it ran before the
-// traffic, its first records would be late, and the collector would wait that long for all later ones.
+// Its stamps have steps of 1 ms. It reads packets only once 1,500 or so have gathered, so if it ran before
+// the traffic, its first records would be late, and the collector would wait that long for all later ones.
 void Crew::StartExporter(size_t host) {
   const Host& recorded = deployment_.mesh.hosts[host];
   const std::string name = "softflowd-" + recorded.name;

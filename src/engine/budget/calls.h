@@ -71,6 +71,7 @@ RIPPLE_INLINE void ExposeOne(struct Serving* serving, struct Ticket* ticket) {
   ++counts->exposed;
 }
 
+// NOLINTBEGIN(modernize-loop-convert): this is C
 RIPPLE_INLINE void ExposeAll(struct Serving* serving) {
   for (int i = 0; i < kServingPeriods; ++i) serving->periods[i].exposed = serving->periods[i].open;
   ++serving->round;
@@ -86,6 +87,7 @@ RIPPLE_INLINE struct ServingCounts CountServing(const struct Serving* serving, u
   }
   return sum;
 }
+// NOLINTEND(modernize-loop-convert)
 
 // Nothing shows the sizes of those requests. As a rule they are like the latest.
 RIPPLE_INLINE struct Load CostToCaller(const struct Account* own, uint32_t requests, uint32_t messages) {

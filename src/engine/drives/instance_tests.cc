@@ -196,8 +196,8 @@ void InstanceTests::AddWish(pb::Wishes& wishes) const {
   pb::TrialRule& rule = *wish.mutable_rule();
   rule.set_share(sampling_.share());
   // The injector lowers this to what the budget allows. Plans stay the same for longer if it is round.
-  const double odds =
-      holds_per_s / std::max(sampling_.per_s(), 1.0) * kTrialChanceScale * kTrialChanceScale / rule.share();
+  constexpr double kScale = kTrialChanceScale;
+  const double odds = holds_per_s / std::max(sampling_.per_s(), 1.0) * kScale * kScale / rule.share();
   if (odds > 0)
     rule.set_odds(std::min<double>(std::exp2(std::round(2 * std::log2(odds)) / 2), kTrialMaxOdds));
   rule.set_longest_hold_us(kLongHold);
