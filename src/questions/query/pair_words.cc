@@ -26,8 +26,8 @@ Words WordsFor(Obstacle obstacle) {
               "If they are background work, no answer waits for them. If not, slow {1} down in a test "
               "environment."};
     case Obstacle::kAnsweredFirst:
-      return {"{0} mostly answers before the reply of {1} comes, but not always",
-              "Most requests don't wait. To be sure of the rest, slow {1} down in a test environment."};
+      return {"{0} mostly begins its answer before the reply of {1} comes",
+              "The rest of the answer may still wait. Slow {1} down in a test environment to be sure."};
     case Obstacle::kParallelCall:
       return {"{0} makes a slower call beside the one to {1}, which hides a short delay", kTryElsewhere};
     case Obstacle::kLaterCalls:
