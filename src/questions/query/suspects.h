@@ -73,7 +73,7 @@ class SuspectPaths {
   // What the search needs of a channel's entry. Those lie all over the memory, so several cores read them
   // first.
   struct Facts {
-    pb::Lead lead : 8;
+    pb::Lead lead;
     bool over_unix;
     bool is_link;
   };
