@@ -17,6 +17,7 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
@@ -48,7 +49,7 @@ def process_counts(config: Path, known: dict[Path, Path]) -> Sample:
 def scrape(config: Path) -> Sample:
     address = re.findall(r"^metrics_listen: (\S+)", config.read_text(), re.MULTILINE)[0]
     with urllib.request.urlopen(f"http://{address}/metrics", timeout=1) as reply:
-        pairs = re.findall(r"^ripplemap_(\w+(?:\{(?:for|step)=\S+\})?) (\S+)$", reply.read().decode(), re.MULTILINE)
+        pairs = re.findall(r"^ripplemap_(\w+) (\S+)$", reply.read().decode(), re.MULTILINE)
     return {name: float(value) for name, value in pairs}
 
 
@@ -75,15 +76,15 @@ class Node:
 
     def between(self, start: float, end: float) -> list[Sample]:
         first, last = (bisect_left(self.samples, t, key=lambda s: s["at"]) for t in (start, end))
-        return self.samples[min(first, len(self.samples) - 1) : last + 1]
+        return self.samples[slice(min(first, len(self.samples) - 1), last + 1)]
 
     def rise(self, name: str, start: float, end: float) -> float:
-        samples = self.between(start, end)
-        return sum(max(0, b.get(name, 0) - a.get(name, 0)) for a, b in zip(samples, samples[1:], strict=False))
+        return sum(max(0, b.get(name, 0) - a.get(name, 0)) for a, b in pairwise(self.between(start, end)))
 
     def uses(self, start: float, end: float) -> Counter[str]:
         spent = {name: self.rise(name, start, end) for name in [*USES, "busy"]}
-        spent["network and others"] = max(0, spent.pop("busy") - spent["computing"] - spent["own kernel time"])
+        own = spent["computing"] + spent["own kernel time"]
+        spent["network and others"] = max(0, spent.pop("busy") - own)
         return Counter(spent)
 
 
@@ -115,11 +116,15 @@ class Phase:
     from_span_end: bool = True
 
 
+def timed(title: str, histogram: str) -> Phase:
+    return Phase(title, "controller", mean_of(histogram), f"{histogram}_count", from_span_end=False)
+
+
 PHASES = [
     Phase("Storing, from the span's end", "collector", stored, "collector_records_total"),
     Phase("Analysis, from the span's end", "detector", analysed, "detector_records_total"),
-    Phase("A shard's round", "controller", mean_of("shard_round_seconds"), "shard_round_seconds_count", False),
-    Phase("Publishing, by the leader", "controller", mean_of("publish_seconds"), "publish_seconds_count", False),
+    timed("A shard's round", "shard_round_seconds"),
+    timed("Publishing, by the leader", "publish_seconds"),
 ]
 
 

@@ -1,4 +1,4 @@
-// Counts what each request takes of the heap. tcmalloc has each form of these operators, so each is replaced.
+// Counts what each request takes of the heap. tcmalloc's own forms of these operators would not be counted.
 #include <malloc.h>
 
 #include <algorithm>

@@ -17,12 +17,12 @@ namespace ripplemap {
 namespace {
 
 void RunRole(const Node& node) {
-  // Otherwise a node keeps the room that its largest backlog or map has needed.
+  if (node.config.has_agent()) return RunAgent(node);
+  // Otherwise a server keeps the room that its largest backlog or map has needed. This locks the heap for a
+  // while, and an agent's threads that end holds must not wait for that.
   const Repeater releaser(kMinute,
                           [](const std::stop_token&) { MallocExtension::instance()->ReleaseFreeMemory(); });
   switch (node.config.role_case()) {
-    case pb::Config::kAgent:
-      return RunAgent(node);
     case pb::Config::kEtcd:
       return RunEtcdMember(node);
     case pb::Config::kCollector:

@@ -23,12 +23,12 @@ class WitnessesTest(unittest.TestCase):
     def check(
         self, runtime: str, least: dict[str, float], false: str = "", callees: str = "B C"
     ) -> dict[str, Score]:
-        """`least` has the share of calls that each true cell must have released, unless a timer was due."""
+        """`least` has the share of calls that each true cell must have released."""
         false_cells = [f"false-{mode}" for mode in false.split()]
         scores = play(runtime, f"^({'|'.join([*least, *false_cells])})$")
         for name, share in least.items():
             for callee in callees.split():
-                self.assertGreaterEqual(scores[name].untimed_share(callee), share, (name, callee))
+                self.assertGreaterEqual(scores[name].share(callee, RELEASED), share, (name, callee))
         for name in false_cells:
             self.assertGreater(scores[name].share("B", LINKED), 0.1, f"{name} would fool no link")
         for name, score in scores.items():
@@ -39,7 +39,12 @@ class WitnessesTest(unittest.TestCase):
         return scores
 
     def test_python_threads(self) -> None:
-        self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.6, "parallel-5": 0.05}, "timer")
+        scores = self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.4, "parallel-5": 0.05}, "timer", "B")
+        # The service has a timer every 100 ms, which is due before half of these answers.
+        for name, share in {"busy-5": 0.3, "nap-20": 0.4, "parallel-5": 0.05}.items():
+            self.assertGreaterEqual(scores[name].share("C", RELEASED), share, name)
+        for name in ("busy-5", "nap-20"):
+            self.assertGreaterEqual(min(map(scores[name].untimed_share, "BC")), 0.6, name)
 
     def test_java_with_a_client_whose_own_threads_read(self) -> None:
         self.check("java-sync", {"light-20": 0.1}, "timer single any")
@@ -49,14 +54,15 @@ class WitnessesTest(unittest.TestCase):
 
     def test_the_jvms_own_timers_are_passed_over(self) -> None:
         # Those alone would leave a third, beside the service's timer.
-        scores = self.check("java-default", {"nap-20": 0.9})
-        self.assertGreaterEqual(scores["nap-20"].share("B", RELEASED), 0.5)
+        scores = self.check("java-default", {"nap-20": 0.5}, callees="B")
+        self.assertGreaterEqual(min(map(scores["nap-20"].untimed_share, "BC")), 0.9)
 
     def test_go(self) -> None:
         self.check("go-http", {"light-0": 0.2}, "forget timer compute")
 
     def test_go_with_calls_in_the_handler(self) -> None:
         scores = self.check("go-direct", {"busy-5": 0.5}, "timer optional padded", callees="B")
+        self.assertGreaterEqual(scores["busy-5"].share("C", RELEASED), 0.3)
         self.assertGreaterEqual(scores["busy-5"].untimed_share("C"), 0.5)
 
     def test_node(self) -> None:

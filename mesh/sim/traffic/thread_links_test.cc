@@ -44,6 +44,9 @@ double ShareOf(Witness witness, const HostSpan& span) {
     return row.answered != CallTrace::kNever && row.replied + row.patience <= row.answered + 5000;
   });
   EXPECT_GT(rows.size(), 10);
+  if (witness == Witness::kReleased) {
+    EXPECT_GT(rows.size(), 0.85 * span.traces.size());
+  }
   return static_cast<double>(std::ranges::count(rows, witness, &CallTrace::witness)) /
          static_cast<double>(rows.size());
 }

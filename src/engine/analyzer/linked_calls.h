@@ -47,7 +47,7 @@ class LinkedCalls {
     uint32_t calls = 0;
     uint32_t ignored = 0;  // with those of earlier spans, in which the habit was not yet known
     float untold_ignored = 0;
-    bool keeps_connections = false;  // as KeepsConnections() says of its callers
+    bool keeps_connections = false;                     // as KeepsConnections() says of its callers
     std::array<uint32_t, kObstaclesOfCall> hindered{};  // those that were judged, by their obstacles
     // The same calls, and those of them whose kinds must be tried. These two fade.
     float lately = 0;

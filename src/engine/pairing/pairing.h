@@ -47,7 +47,8 @@ class Pairing {
   std::vector<Paired> Add(const Channel& channel, SpanId span);
   // The same for a span without messages. Returns false if it follows a gap.
   bool AddSilence(SpanId span);
-  // As of the end of the last span. A wait for which `goes_on` returns false is not given until its client speaks again.
+  // As of the end of the last span. A wait for which `goes_on` returns false is not given until its client
+  // speaks again.
   void ReviewWaits(absl::FunctionRef<bool(const OpenWait&)> goes_on);
 
  private:

@@ -4,6 +4,8 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <utility>
+#include <vector>
 
 #include "engine/span/call_trace.h"
 
@@ -40,6 +42,8 @@ struct Request {
   // TLS 1.3's tickets come first if the handshake's end and the request are read together. So on a
   // connection's second turn, what is sent before any call is the answer only if nothing is sent after one.
   bool provisional = false;
+  // From when to when each call was out that it closed with no reply, as the loser of a hedge.
+  std::vector<std::pair<Nanos, Nanos>> cancelled;
   bool closed = false;
   bool in_program_order = false;  // its reader answered it without leaving its job
   // When its process last had a request answered by another than the reader that had blocked for it.

@@ -71,7 +71,12 @@ Witness WitnessOf(const Input& reply, Nanos read) {
   if (reply.overlapped && reply.strayed) return Witness::kUnknown;
   const bool in_order = reply.blocked_reader && request.in_program_order;
   Ground ground = in_order && reply.linked ? std::max(reply.ground, Ground::kJob) : reply.ground;
-  if (reply.first_timer - kTimerMargin <= request.answered) ground = Ground::kNone;
+  // A timer could have ended the wait, and so could a rival call.
+  const auto was_out = [&](const auto& call) {
+    return call.first < reply.arrived && reply.arrived <= call.second;
+  };
+  if (reply.first_timer - kTimerMargin <= request.answered || std::ranges::any_of(request.cancelled, was_out))
+    ground = Ground::kNone;
   if (ground == Ground::kFirm || (ground == Ground::kJob && *request.taken_over < read - kDistrust))
     return Witness::kReleased;
   return reply.linked || in_order ? Witness::kLinked : Witness::kUnknown;
@@ -351,7 +356,13 @@ void Linker::Close(Process& process, const ThreadEvent& event) {
     request->abandoned = request->answered == kNever;
     request->provisional = false;
   }
-
+  for (const Call& call : socket->second.calls) {
+    Request* request = RequestOf(call.step.input);
+    if (request != nullptr && request->cancelled.size() < kMostOpen)
+      request->cancelled.emplace_back(call.sent, event.time);
+  }
+  // An answer that states no length ends only with its connection.
+  if (Request* last = OwnRequest(socket->second.input)) last->last_answered = event.time;
   process.sockets.erase(socket);
 }
 

@@ -490,6 +490,33 @@ TEST_F(LinkerTest, AReplyIsIgnoredOnlyIfTheWholeAnswerCameFirst) {
   EXPECT_EQ(WitnessOf(kC), kIgnored);
 }
 
+TEST_F(LinkerTest, TheCloseOfAConnectionMayBeTheLastPieceOfAnAnswer) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Send(kMain, kC);
+  Send(kMain, kClient);
+  Loop();
+  Receive(kMain, kB);
+  Use(kMain, kSocketCloses, kClient);
+  Loop();
+  Receive(kMain, kC);
+  EXPECT_EQ(WitnessOf(kB), kUnknown);
+  EXPECT_EQ(WitnessOf(kC), kIgnored);
+}
+
+TEST_F(LinkerTest, AReplyReleasesNothingWhileARivalIsOutThatIsThenCancelled) {
+  for (const bool is_rival : {true, false}) {
+    BeginInPool();
+    Send(kMain, kC);
+    if (!is_rival) Use(kMain, kSocketCloses, kC);  // it was a goodbye
+    Block(kMain, kB);
+    if (is_rival) Use(kMain, kSocketCloses, kC);
+    Pass(20);
+    Send(kMain, kClient);
+    EXPECT_EQ(WitnessOf(kB), is_rival ? kLinked : kReleased);
+  }
+}
+
 TEST_F(LinkerTest, ACallAfterAHandshakeBelongsToWhatDialled) {
   BeginInLoop();
   Send(kMain, kB);

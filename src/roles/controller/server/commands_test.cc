@@ -135,8 +135,7 @@ class SlowCommands : public Controllers {
       std::call_once(once, meanwhile);
       return {grpc::UNAVAILABLE, "frozen"};
     }
-    grpc::Status GetSettings(grpc::ServerContext*, const pb::SettingsRequest*,
-                             pb::Settings* reply) override {
+    grpc::Status GetSettings(grpc::ServerContext*, const pb::SettingsRequest*, pb::Settings* reply) override {
       reply->set_revision(kOwnRevision);
       return grpc::Status::OK;
     }

@@ -227,8 +227,11 @@ TEST_F(Controllers, WithOneCopyAPauseActsButNoSettingIsConfirmed) {
   (*exempt.mutable_budget_ppm())["s0"] = 0;
   EXPECT_THAT([&] { alone.ChangeSettings(exempt); }, FailsWith("too few controllers"));
   EXPECT_THAT([&] { alone.ChangeSettings(Pause()); }, FailsWith("second copy"));
+  pb::SettingsRequest for_a_command;
+  for_a_command.set_earlier_will_do(true);
+  EXPECT_TRUE(alone.GetSettings(for_a_command).policy().paused());
+  EXPECT_THAT(alone.GetSettings(for_a_command).policy().budget_ppm(), testing::IsEmpty());
   EXPECT_TRUE(alone.GetStatus().policy().paused());
-  EXPECT_THAT(alone.GetStatus().policy().budget_ppm(), testing::IsEmpty());
   EXPECT_THAT([&] { alone.GetSettings(); }, FailsWith("too few controllers"));
 }
 

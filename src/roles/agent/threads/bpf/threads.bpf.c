@@ -147,8 +147,8 @@ static __always_inline uint32_t GatheredBytes(const struct Call* call) {
 
 SEC("tp_btf/sys_enter") int on_call(const uint64_t* arguments) {
   const int number = arguments[1];
-  if (!Reads(number) && !Writes(number) && number != __NR_connect && number != __NR_close &&
-      number != __NR_rt_sigreturn)
+  const bool closes = number == __NR_close || number == __NR_shutdown;
+  if (!Reads(number) && !Writes(number) && number != __NR_connect && !closes && number != __NR_rt_sigreturn)
     return 0;
   struct task_struct* task = bpf_get_current_task_btf();
   const int place = PlaceOf(task);
@@ -168,6 +168,8 @@ SEC("tp_btf/sys_enter") int on_call(const uint64_t* arguments) {
   if (target.object == 0 || (!socket && !Writes(number))) return 0;
   const bool is_tcp = socket && target.kind <= kTcpServer;
   if (number == __NR_connect && !is_tcp) return 0;
+  // A client that shuts its end down still reads the reply.
+  if (number == __NR_shutdown && target.kind != kTcpServer && target.kind != kUnixServer) return 0;
   if (socket && target.kind == kUdpSocket) At(place)->sends_datagrams = true;
   if (Writes(number) && is_tcp) {
     if (BPF_CORE_READ(socket, __sk_common.skc_state) == BPF_TCP_SYN_SENT) return 0;
@@ -180,7 +182,7 @@ SEC("tp_btf/sys_enter") int on_call(const uint64_t* arguments) {
     event.bytes = GatheredBytes(&call);
   }
   event.kind = !socket                  ? kPipeIsWritten
-               : number == __NR_close   ? kSocketCloses
+               : closes                 ? kSocketCloses
                : number == __NR_connect ? kSocketConnects
                                         : kSocketSends;
   Describe(&call, &target, &event);
