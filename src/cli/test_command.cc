@@ -16,6 +16,8 @@ constexpr Micros kPoll = 2 * kSecond;
 // Asking makes the agents follow the pair's threads afresh, so an obstacle counts only once it has outlasted
 // that.
 constexpr Micros kSecondLook = 45 * kSecond;
+// States come from the newest map, which may be this much older than a `resume` or a new budget.
+constexpr Micros kOldestMap = 15 * kSecond;
 constexpr int kUnsettled = 3;
 
 struct TestOptions : QuestionOptions {
@@ -27,9 +29,11 @@ struct TestOptions : QuestionOptions {
 };
 
 // No amount of testing changes these.
-bool IsFinal(const pb::PairState& state) {
-  return state.state() == query::kBlocked ? NeedsOperator(ObstacleNamed(state.obstacle()))
-                                          : state.state() != query::kTesting;
+bool IsFinal(const pb::PairState& state, Micros passed) {
+  if (state.state() != query::kBlocked) return state.state() != query::kTesting;
+  const Obstacle obstacle = ObstacleNamed(state.obstacle());
+  return obstacle == Obstacle::kPaused || obstacle == Obstacle::kExempt ? passed > kOldestMap
+                                                                        : NeedsOperator(obstacle);
 }
 
 // More requests end these, and the operator may be sending them.
@@ -49,12 +53,15 @@ void AskFirst(const TestOptions& options) {
   };
   if (std::ranges::none_of(settings.policy().asked(), is_ours))
     throw Error("the controller ignored the request: upgrade the controllers first");
+  if (!settings.policy().paused()) return;
+  fmt::print(stderr, "Experiments are paused, so the test can't begin. Run `ripplemap resume`.\n");
+  throw CLI::RuntimeError(kUnsettled);
 }
 
 pb::PairState Follow(const TestOptions& options, pb::PairState state) {
   const Micros began = SystemClock().Steady();
   std::string shown;
-  for (Micros passed = 0; !IsFinal(state) && passed < kLifeOfAskedTest;
+  for (Micros passed = 0; !IsFinal(state, passed) && passed < kLifeOfAskedTest;
        passed = SystemClock().Steady() - began) {
     if (state.state() == query::kBlocked && passed > (NeedsTraffic(state) ? 3 : 1) * kSecondLook) break;
     if (std::exchange(shown, state.summary()) != state.summary())
@@ -74,7 +81,7 @@ void Test(const TestOptions& options) {
   pb::PairState state = options.State();
   if (state.state().empty())
     throw Error("the controller knows no pair's state: upgrade the controllers first");
-  if (!IsFinal(state)) {
+  if (!IsFinal(state, 0)) {
     AskFirst(options);
     if (!options.no_wait) state = Follow(options, state);
   }

@@ -61,7 +61,9 @@ bool EndsAtKnownProgram(const OtherTraffic& call, ServiceId service, const HostS
     return false;
   bool is_known = false;
   for (const UnlistedServer& server : span.unlisted_servers) {
-    if (server.port != call.server_port || !server.path.empty()) continue;
+    if (server.port != call.server_port || !server.path.empty() ||
+        server.udp != (call.kind == OtherTraffic::Kind::kUdp))
+      continue;
     const auto is_it = [&](uint32_t owner) { return owner == server.owner || owner == kUnknownOwner; };
     if (server.owner == kUnknownOwner || IsCalledBy(is_it, service, span)) return false;
     is_known = true;
@@ -135,13 +137,6 @@ std::set<Client> UnsureClients(ServiceId service, const Catalog& catalog, const 
   return unsure;
 }
 
-// A call that seems to end at a known program may go on through another that is no service.
-bool MayPassTwoProxies(ServiceId service, const HostSpan& span) {
-  const auto ends = [&](const OtherTraffic& call) { return EndsAtKnownProgram(call, service, span); };
-  const auto is_no_service = [&](uint32_t owner) { return span.owners[owner].services.empty(); };
-  return std::ranges::any_of(span.other, ends) && IsCalledBy(is_no_service, service, span);
-}
-
 // An unknown owner's calls are left out: those of a neighbour may well lead to the service.
 void AddListedProxies(ServiceId service, const Catalog& catalog, const HostSpan& span,
                       ReturningCalls& returning, std::set<Client>& own, std::set<Client>& unsure) {
@@ -191,7 +186,11 @@ bool OwnCalls::Add(const Catalog& catalog, const HostSpan& span) {
     Clients clients = std::move(clients_[service]);
     std::set<Client> own = OwnClients(service, catalog, span);
     std::set<Client> unsure = UnsureClients(service, catalog, span);
-    if (MayPassTwoProxies(service, span)) unsure.emplace(span.host, Address());
+    // A call that seems to end at a known program may yet go on, and return by way of others.
+    const auto ends = [&](const OtherTraffic& call) { return EndsAtKnownProgram(call, service, span); };
+    if (std::ranges::any_of(span.other, ends)) {
+      for (const HostId host : catalog.HostsOf(service)) unsure.emplace(host, Address());
+    }
     AddListedProxies(service, catalog, span, returning_, own, unsure);
     news |= Remember(own, span.span, clients.own);
     news |= Remember(unsure, span.span, clients.unsure);

@@ -82,10 +82,9 @@ TEST_F(FindingOwnCalls, NorIsANamelessCallToAKnownProgramThatPassesNothingBack) 
   span_.unlisted_servers = {{.owner = kTunnel, .port = 443}};
   Calls(kSides, kFront, kApp);
   EXPECT_EQ(Next(), "");
-  EXPECT_EQ(Unsure(), "");
+  EXPECT_EQ(Unsure(), "app edge");
   Calls(kCron, kFront, kApp);
   EXPECT_EQ(Next(), "");
-  EXPECT_EQ(Unsure(), "app");
   Calls(kTunnel, kFront, kEdge);
   EXPECT_EQ(Next(), "app edge");
 }

@@ -100,6 +100,7 @@ TEST_F(PacingTest, TheOthersAreThinnedIfTheyAloneAreTooManyAndRecoverWithTheHost
   Run(10 * kMinute, 10, 0);
   EXPECT_EQ(governor_.verdict().share, HoldGovernor::kLeastShare);
   Run(20 * kMinute, 10, 0, 50);
+  EXPECT_EQ(governor_.verdict().share, 1);
   EXPECT_EQ(governor_.verdict().spare_share, 1);
 }
 

@@ -81,8 +81,9 @@ Words WordsFor(Obstacle obstacle) {
           "{0} calls {1} over a Unix socket, where nothing can be held, and {1} makes no call that can be",
           "Have it call a TCP port of {1}, even on loopback, and list that port."};
     case Obstacle::kQuietCallee:
-      return {"no instance of {1} gets 50 requests a minute, so one hold would be over its 2%",
-              "Send it more requests, of any kind, while `ripplemap test` runs."};
+      return {"no instance of {1} gets enough requests for its budget to allow one hold a minute",
+              "At the full budget that takes 50 a minute. Raise a lowered budget, or send it more requests "
+              "while `ripplemap test` runs."};
     case Obstacle::kExemptNeighbour:
       return {"{0} shares a host with an exempt service, so no reply to that host is held",
               "Run it on another host too, or give that service a budget."};

@@ -410,6 +410,15 @@ TEST_F(LoopTest, HasPatienceUntilItsTimeoutOnlyIfItHasSleptSinceTheCall) {
   EXPECT_EQ(PatienceMs(kB), 100) << "as the last call on its socket had";
 }
 
+TEST_F(LoopTest, ALaterCallMayAbsorbADelayThatATimeoutEnds) {
+  PlayUntilTheWork(100);
+  Send(kMain, kC);
+  Loop();
+  Pass(150);
+  Receive(kMain, kC);
+  EXPECT_EQ(AnswerAfter(0), kLinked);
+}
+
 TEST_F(LoopTest, ALaterReplyThatComesAtOnceIsNothingNew) {
   PlayUntilTheWork();
   Send(kMain, kC);
