@@ -6,9 +6,11 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 
 ## Decisions
 
+- [Each host has a ration, and each detector a budget](a-ration-of-messages.md)
 - [Adopting services](adoption.md)
 - [Against the first version](against-first-map.md)
 - [The agent's cost for each request, and its timers](agent-cost.md)
+- [tcmalloc, for all roles](allocator.md)
 - [An address is no identity](an-address-is-no-identity.md)
 - [Answers are messages, and their lists are cut short](answers-and-their-speed.md)
 - [An archive that starts quickly and levels off](archive-retention.md)
@@ -20,16 +22,19 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Installing beyond Debian](beyond-debian.md)
 - [A blast radius has three tiers](blast-radius-tiers.md)
 - [Bounding the gain](bounding-the-gain.md)
+- [Brief answers](brief-answers.md)
 - [Bursts and twins: two things that a neighbour can't fake](bursts-and-twins.md)
 - [Calls that come back](calls-that-come-back.md)
 - [Why a `depends` edge from links and held replies can be believed](chains-argument.md)
 - [Proving dependence from links, in place of the timing tracer](chains.md)
 - [A second reading of the tests changed after 0.5.0](changed-tests-after-0.5.0.md)
 - [A second reading of the tests that changed with the kernel's links](changed-tests-with-links.md)
+- [A second reading of the tests that changed with pairs' states and the timers' rule](changed-tests-with-states.md)
 - [Checking the promises on the new agent, engine and shards](checking-the-new-holds.md)
 - [Checking the promises from outside](checking-the-promises.md)
 - [Checks of the merged code, after held replies](checks-after-held-replies.md)
 - [Leaving a silent collector within a second](collector-failover.md)
+- [Collectors at ten times Kestrel: what gRPC leaves to gain](collectors-at-ten-times.md)
 - [One schema for configs, and roles in certificates](config-and-identity.md)
 - [Connections that lead back, and suspects that could be real](connections-that-lead-back.md)
 - [Watching containers, and following NAT](containers-and-nat.md)
@@ -52,6 +57,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Every way that the engine has been fooled](false-claims.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
 - [Figures of the labs, before 0.6.0](figures-of-the-labs.md)
+- [Finding an incident's cause](finding-a-cause.md)
 - [The first whole map](first-map.md)
 - [Calls in the first minute](first-minute.md)
 - [Flow exports: our own decoder, and proof of completeness](flow-exports.md)
@@ -67,6 +73,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Holds at the caller](holds-at-the-caller.md)
 - [Identity apart from place](identity-apart-from-place.md)
 - [What idle collectors cost](idle-collectors.md)
+- [etcd is asked less often while all is well](idle-etcd.md)
 - [A chain of waits is inferred only if the rates leave no way round it](inferred-chains.md)
 - [The injector](injector.md)
 - [Reading the interfaces off the agent's main loop](interfaces-off-the-main-loop.md)
@@ -82,6 +89,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [When a moved answer is no wait](late-waits.md)
 - [Reading fewer pairs, and shipping fewer calls](leading-pairs.md)
 - [Limits follow programs](limits-follow-programs.md)
+- [The kernel's links on real machines](links-on-real-machines.md)
 - [The main job, and what was built around it](main-job.md)
 - [Matching a request to a service](matching-sockets.md)
 - [What 0.3.0's figures were measured on, and what they miss](measuring-0.3.0.md)
@@ -99,6 +107,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One table of instances](one-table-of-instances.md)
 - [One table of seen calls](one-table-of-seen-calls.md)
 - [Only the kernel names a caller](only-the-kernel-names-a-caller.md)
+- [Optional calls](optional-calls.md)
 - [The outside check of 0.4.0](outside-check-of-0.4.0.md)
 - [The outside check of pods, exports and joining](outside-check-of-pods-exports-and-joining.md)
 - [The outside check of pulses and leases](outside-check-of-pulses-and-leases.md)
@@ -106,8 +115,10 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Only a connection's own evidence shows an answer](own-evidence.md)
 - [Finding who made a call](owners.md)
 - [A perimeter allows what was seen, not only what was proved](perimeters-allow-what-was-seen.md)
+- [Planning a move](planning-a-move.md)
 - [Policies by label](policies-by-label.md)
 - [Pooled neighbours: winning back the largest loss of recall](pooled-neighbours.md)
+- [Pricing marks by the holds that they cost](pricing-marks.md)
 - [A version comes into force together with the evidence behind it](publishing.md)
 - [Why a `depends` edge can be believed](pulses-argument.md)
 - [Taking pulses from the simulator to the cluster](pulses-in-the-cluster.md)
@@ -116,6 +127,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Pulses: what was tried, and what it gained](pulses.md)
 - [Checks that are quick enough to run](quick-checks.md)
 - [Proving the calls of a service that can't be held](quiet-services.md)
+- [Ranking the estate](ranking-the-estate.md)
 - [`reaches` and `precedes`: one hop, and only what an argument allows](reaches.md)
 - [Why real processes mapped more slowly than the simulator](real-against-simulated.md)
 - [Running on real machines](real-machines.md)
@@ -142,6 +154,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A manual that leaves rules out](short-manual.md)
 - [The simulator's hosts stall by default](simulator-with-stalls.md)
 - [The simulator: exact, and parallel in space](simulator.md)
+- [One state for every pair](states-of-pairs.md)
 - [Summing latencies at the source, and shipping what tests read](sums-at-the-source.md)
 - [Collectors sum their own records](sums-on-the-collectors.md)
 - [Testing each step of a chain by its own holds](testing-each-step.md)
@@ -149,6 +162,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The test: trace with passive links, prove with two bets](the-test.md)
 - [The web page: Debian's libraries, and no whole-graph picture](the-web-page.md)
 - [A third review of `depends`](third-review-of-depends.md)
+- [What shows that a late reply makes the answer late](timers-and-lateness.md)
 - [Timing answers from the call](timing-from-the-call.md)
 - [Tracing backwards, and calls that no coin can move](tracing-backwards.md)
 - [Round trips within a site are not all alike](uneven-round-trips.md)
@@ -167,12 +181,10 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 ## Open
 
 - [A call between an answer and a goodbye is slow to prove](bugs/call-before-a-goodbye-is-slow-to-prove.md)
-- [At ten times the usual size, detectors fall behind on idle cores](bugs/detectors-fall-behind-on-idle-cores.md)
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
-- [A sidecar halves a service's estimated gain](bugs/sidecar-halves-the-estimated-gain.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 
 ## Partly fixed
@@ -181,7 +193,6 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [BPF data planes went around the hook, and spans stayed complete](bugs/data-planes-go-around-the-hook.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
-- ["No delay passed" where a later request waits](bugs/ignored-replies-delay-later-requests.md)
 - [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [The outside check failed programs that kept their promises](bugs/outside-check-demanded-too-much.md)
 - [Most parsers had no fuzzer](bugs/parsers-without-fuzzers.md)
@@ -189,8 +200,6 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The agent's qdisc clashed with the CNI bandwidth plugin's](bugs/qdisc-clashes-with-bandwidth-plugin.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
 - [A call that comes back by an unseen way is held twice](bugs/returning-call-held-twice.md)
-- [A blocked call was taken for a wait, though its timeout ended first](bugs/witness-trusted-a-sleep-that-a-timeout-ends.md)
-- [Some work on a span grew with the square of its rows](bugs/work-grows-faster-than-a-spans-rows.md)
 
 ## Closed as a stated limit
 
@@ -213,9 +222,13 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 
 ## Fixed
 
+- [A hedged call was proved as a wait](bugs/a-cancelled-rival-has-no-row.md)
 - [A chain's gain ignored a change in its last step](bugs/a-chains-gain-ignores-its-last-step.md)
+- [A service whose every request hung was shown not to wait](bugs/a-close-can-end-an-answer.md)
+- [A held call delays any of its caller's open requests](bugs/a-held-call-delays-any-open-request.md)
 - [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
 - [A port that was used again passed for a pool](bugs/a-reused-port-passes-for-a-pool.md)
+- [A tunnel's nameless calls spared every service on its host](bugs/a-tunnel-spares-every-service.md)
 - [A span that was sealed whole had one connection too many](bugs/a-whole-span-has-a-connection-too-many.md)
 - [A command with a letter outside ASCII never matched](bugs/accented-command-never-matched.md)
 - [Collectors that had lost nothing were taken for two lost disks](bugs/added-collectors-taken-for-lost-disks.md)
@@ -251,6 +264,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One controller's fast clock dated a catalog in the future](bugs/catalog-dated-by-one-clock.md)
 - [Some catalog input was silently widened, dropped or drafted](bugs/catalog-input-was-silently-changed.md)
 - [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
+- [`cause` named healthy services](bugs/cause-named-healthy-services.md)
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
 - [The checks excused crashes, older versions and uncounted overruns](bugs/checks-that-excused-a-breach.md)
 - [Claims leave the map with no true record, or never leave](bugs/claims-outlive-their-rules.md)
@@ -303,6 +317,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Denying a proved caller's host got no warning](bugs/deny-of-proved-host-silent.md)
 - [`dependencies` denied a call that the map had](bugs/dependencies-denies-recorded-call.md)
 - [A deposed leader that could not reach etcd kept all the detectors](bugs/deposed-leader-keeps-detectors.md)
+- [At ten times the usual size, detectors fall behind on idle cores](bugs/detectors-fall-behind-on-idle-cores.md)
 - [A running detector took a database's greetings for summonses](bugs/detectors-took-greetings-for-summonses.md)
 - [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
@@ -450,6 +465,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An idle connection made suspects of a whole host for a day](bugs/idle-socket-made-suspects.md)
 - [An idle standby was no instance](bugs/idle-standby-unguarded.md)
 - [A young map had suspects that no real path explained](bugs/idle-workers-connections-had-no-owner.md)
+- ["No delay passed" where a later request waits](bugs/ignored-replies-delay-later-requests.md)
 - [Repeated calls made a false `inferred` row](bugs/inferred-from-repeated-calls.md)
 - [Unknown rates made a false `inferred` row](bugs/inferred-from-unknown-rates.md)
 - [Restarting nodes in the order that `init` listed them stalled](bugs/init-lists-controllers-before-etcd.md)
@@ -552,6 +568,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One damaged old file made a whole backup unrestorable](bugs/one-damaged-file-blocks-restore.md)
 - [One fetch from the outer of two local proxies left a service with no holds](bugs/one-fetch-stopped-holds-behind-two-proxies.md)
 - [One join token added any number of hosts](bugs/one-token-adds-any-number-of-hosts.md)
+- [One version, saved with the rates of two times, was taken for two maps](bugs/one-version-with-later-rates-refused.md)
 - [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
 - [The API's description lacks one operation and one status](bugs/openapi-lacks-a-post.md)
 - [An option's value passed for an interpreter's script](bugs/option-taken-for-the-script.md)
@@ -575,6 +592,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`pause` failed while the cluster waited for `restore`](bugs/pause-refused-before-a-restore.md)
 - [A collector took a peer that names no kernel for one that had not answered](bugs/peer-without-a-kernel.md)
 - [A percentile could be over a fifth off](bugs/percentile-over-a-fifth-off.md)
+- [A perimeter cut declared calls, and a rule against one was kept](bugs/perimeter-cut-declared-calls.md)
 - [Requests in three writes got a third of their gain](bugs/pieces-of-a-request-shrink-its-gain.md)
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
 - [An agent's Kubernetes token is shown to other clusters](bugs/pod-token-shown-to-other-clusters.md)
@@ -583,6 +601,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Policies assumed today's labels, today's nodes and one network plugin](bugs/policies-assume-todays-cluster.md)
 - [Policies cut a pod that called an external address or a hostPort](bugs/policy-cuts-masqueraded-pod.md)
 - [Policies ignored a selector's expressions](bugs/policy-ignores-match-expressions.md)
+- [A pool's new connections passed for an exported host's requests](bugs/pooled-connections-pass-for-requests.md)
 - [A dependency behind a pooler's Unix socket became "0%, measured"](bugs/pooler-zeroed-a-measured-share.md)
 - [After the clocks had once been ahead, nothing was mapped until the real time got there](bugs/positions-in-the-future.md)
 - [A power cut just after `init` emptied its files](bugs/power-cut-empties-inits-files.md)
@@ -692,6 +711,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Connections that timed out just after a span's end lost their caller](bugs/short-timeouts-lost-their-caller.md)
 - [A change that `status` had shown could vanish](bugs/shown-change-vanishes.md)
 - [An inbound sidecar doubled a service's rate](bugs/sidecar-doubles-a-rate.md)
+- [A sidecar halves a service's estimated gain](bugs/sidecar-halves-the-estimated-gain.md)
 - [A sidecar hid a forbidden call](bugs/sidecar-hides-forbidden-call.md)
 - [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
 - [Ten minutes after an agent died, answers were sure again](bugs/silence-ends-an-instance.md)
@@ -780,6 +800,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An upgrade didn't give the agents their new settings](bugs/upgrade-kept-agents-old-settings.md)
 - [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
 - [With one server away, an upgrade ended all the others at once](bugs/upgrade-restarted-all-servers.md)
+- [`critical` gave far too few users' requests behind a host that only an exporter records](bugs/users-requests-too-low.md)
 - [`verify` passes an edge with no trials, and fails an honest saved map](bugs/verify-trusts-the-edge.md)
 - [Some answers skipped the guard against older versions, or hid a pause](bugs/version-guard-skipped.md)
 - [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
@@ -788,6 +809,8 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A pod that waited to start was given its address for the wait](bugs/waiting-pod-took-past-records.md)
 - [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)
 - [A rule that only watches missed a program's quiet port](bugs/watching-rule-missed-a-port.md)
+- [A blocked call was taken for a wait, though its timeout ended first](bugs/witness-trusted-a-sleep-that-a-timeout-ends.md)
+- [Some work on a span grew with the square of its rows](bugs/work-grows-faster-than-a-spans-rows.md)
 - [An interpreter's options hid which script had a port](bugs/workload-read-from-arguments.md)
 - [A unit and a container with one name were one service](bugs/workloads-merged-by-name.md)
 - [Two lost collectors were never written off](bugs/write-off-never-comes.md)

@@ -47,3 +47,46 @@ Four portions' read-backs timed out, when all 360 read at once. The other 15.4 b
 
 Analysis now has a budget and reads ahead, hosts ship a ration, and the allocator is tcmalloc. Does the lag stay flat for ten minutes, does memory level off, and do both recover from the loss of a machine and of a site? How far from 48 cores is it?
 The senders get 100 machines this time, so that the load is on time.
+
+## After the speed work
+
+This was 177ae9dc with the same mesh, on 33 collectors, the same detectors and controllers, and 100 senders. It ran for 450 s, and then lost three nodes and a site. It is one run, and took 311 core-hours.
+The table is of the spans from 300 to 440 s. Nine in ten portions were within 3 s of their time.
+
+**A span took about 12 s at the median: 8.2 until its reports, 1.6 for a round and 2 to publish. That is 15 times the hardware's limit. The servers used 79 cores, where the aim is 48:** 36 in detectors, 34 in collectors and 8.8 in controllers.
+These CPU times are of machines that lost 13 to 15% of theirs to other tenants.
+
+| phase | half, s | 90%, s | last, s | computing | own kernel time | network and others | disk | stolen | waiting | most often last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Storing, from the span's end (on 33) | 4.60 | 4.80 | 4.80 | 18% | 8% | 17% | 2% | 13% | 41% | rm-collector-30 in 7 of 28 spans, with 0.81 times the median's work, at 1.04 times its CPU for each unit |
+| Analysis, from the span's end (on 9) | 8.18 | 95.85 | 95.85 | 48% | 2% | 5% | 0% | 15% | 29% | rm-detector-8 in 28 of 28 spans, with 0.48 times the median's work, at 1.26 times its CPU for each unit |
+| A shard's round (on 3) | 1.63 | 2.62 | 2.62 | 35% | 3% | 10% | 0% | 5% | 48% | rm-controller-3 in 15 of 28 spans, with 0.77 times the median's work, at 1.00 times its CPU for each unit |
+| Publishing, by the leader (on 1) | 1.95 | 1.95 | 1.95 | 51% | 6% | 14% | 0% | 3% | 25% | rm-controller-2 in 28 of 28 spans, with 1.00 times the median's work, at 1.00 times its CPU for each unit |
+
+| | before, 90 to 180 s | after, 0 to 225 s | after, 225 to 450 s |
+| --- | --- | --- | --- |
+| The median detector's lag | 71 s and growing | 7 to 8 s | 8 s |
+| The worst detector's | 119 s | 120 s | 121 s |
+| Detectors' cores, and peak memory | 42, and 101 GiB and growing | 35, and 52 GiB | 36, and 55 GiB |
+| Collectors' cores | 30 | 29 | 34 |
+| Controllers' cores | 6.5 | 6.8 | 8.8 |
+| GB a second | 0.71 | 0.59 | 0.62 |
+| Acknowledgements, median and slowest 1% | 70 and 531 ms | 72 and 718 ms | 65 and 607 ms |
+| Due calls proved at the end | 36% | | 53% |
+
+The earlier detectors left about two fifths of their work undone, so their cores don't compare. No claim was false in either run.
+
+- **The tail is two slow machines.** The two detectors whose machines lost 44% and 33% of their CPU shed 94% of their tests, and still lagged by 95 s and by up to 82 s. Five others stayed at 7 to 9 s with hardly any shed, and two had spells of 10 to 19 s.
+  Half of a detector's work can't be shed, and the leader balances hosts by their records, so it never moved any off the slow ones. Their lag then passed to whichever detector took their hosts.
+- **Memory levels off.** A detector gained 0.1 to 0.4 GiB in the last five calm minutes, where it had gained 2 GiB a minute.
+- **The first row measures little.** Agents ship pieces all through a span, so 95% of a span's bytes are in only near its end, whatever the collectors do. The acknowledgements are the better measure.
+- **Collectors wait, and are dear.** They compute for 18% of the time, and their machines' kernels and tunnels take 25%. There were 24,000 fail-overs in the calm half, from machines that stalled.
+- **Recovery is not shown.** Five of the nine detectors were over 100 s behind a minute after the site's return, where the aim is 30 s within two minutes.
+- **We sized the disks too tightly.** They filled in the last minute, 593 portions then got no acknowledgement, and so only 110 million records were read back. This run says nothing about loss.
+
+## What stands in the way
+
+1. **Balance by speed.** Give each detector hosts in proportion to what it gets done, which its budget already measures, and let it drop a backlog's tests. That is the whole tail.
+2. **The collectors' transport.** gRPC, TLS and the kernel have [nearly nine tenths](collectors-at-ten-times.md) of their CPU, and no change of ours moved that by over 15%. Fewer, fuller collectors should be cheaper, but these disks forced 33 on us.
+3. **Analysis has a flat profile,** with a sixth of it in the allocator and no function over 4%. Only a smaller ration or a flat layout of a span would halve it.
+4. **Each of nine shards takes every host's counted calls,** and the leader copies all reports and plans several times. Copying is a seventh of its machine's busy time.

@@ -1,4 +1,4 @@
-"""Installs the archive or the RPM in a root that has none of Debian's files. Call it within a sandbox.
+"""Installs the archive or the RPM in a root that has none of Debian's files.
 
 The root has conda-forge's copy of Enterprise Linux 8's C library, which is too old for Debian's programs,
 and conda-forge's bash and coreutils. It has no systemd, and a stand-in for useradd.
@@ -9,7 +9,7 @@ from pathlib import Path
 from sandbox import run
 
 ROOT = Path("/run/foreign")
-TOOLS = Path("/run/foreign-tools")
+TOOLS = Path(__file__).resolve().parents[2] / "build/foreign-tools"
 WRAPPERS = Path("/run/foreign-wrappers")
 PACKAGES = ["sysroot_linux-64=2.28", "bash", "coreutils"]
 USERADD = '#!/bin/sh\nfor name; do :; done\necho "$name:x:999:999::/:/bin/false" >>/etc/passwd\n'
@@ -19,11 +19,16 @@ def inside(*command: object) -> str:
     return run("chroot", ROOT, "/tools/bin/env", "PATH=/usr/bin:/usr/sbin:/tools/bin", *command)
 
 
-def make_root() -> None:
+def fetch() -> None:
+    """Call it first, and outside the sandbox, which has no network."""
     run("micromamba", "create", "--quiet", "--yes", "--copy", "--prefix", TOOLS, "--override-channels",
         "--channel=conda-forge", *PACKAGES)
-    (TOOLS / "x86_64-conda-linux-gnu/sysroot").rename(ROOT)
-    TOOLS.rename(ROOT / "tools")
+
+
+def make_root() -> None:
+    run("cp", "-a", TOOLS / "x86_64-conda-linux-gnu/sysroot", ROOT)
+    (ROOT / "tools").mkdir()
+    run("cp", "-a", *(TOOLS / folder for folder in ("bin", "lib", "share")), ROOT / "tools")
     for tool in (ROOT / "tools/bin").iterdir():
         if not (ROOT / "usr/bin" / tool.name).exists():
             (ROOT / "usr/bin" / tool.name).symlink_to(f"/tools/bin/{tool.name}")

@@ -8,6 +8,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import foreign_root
 from tutorial_scene import PROGRAMS, ROOT
 
 UNITS = "ripplemap-agent.service ripplemap-perimeters.service ripplemap@.service"
@@ -20,6 +21,7 @@ def play(package: Path) -> str:
 
 class PortableTest(unittest.TestCase):
     def test_both_packages_run_in_a_foreign_root(self) -> None:
+        foreign_root.fetch()
         with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
             env = os.environ | {"BIN_DIR": str(PROGRAMS), "OUT_DIR": folder}
             subprocess.run([ROOT / "scripts/package", "portable"], env=env, check=True)

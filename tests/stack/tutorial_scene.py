@@ -28,6 +28,8 @@ def shell_blocks(page: str) -> list[str]:
 
 
 if __name__ == "__main__":
+    if sys.argv[1:] and os.getpid() != 1:
+        foreign_root.fetch()
     enter_sandbox()
     run("ip", "link", "set", "lo", "up")
     # The build's programs stand in for the first block, which installs the package.

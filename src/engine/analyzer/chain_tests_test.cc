@@ -255,6 +255,14 @@ TEST_F(Chains, ALinkBeforeLongWorkIsOnlyTracedAndSoonNeedsNoMoreMarks) {
   EXPECT_THAT(Wished(kApp, kFront), IsEmpty());
 }
 
+TEST_F(Chains, AReplyThatASlowerRivalCouldHaveReplacedIsNotTraced) {
+  const auto script = [&] {
+    Serve({.answered = 40'000, .calls = {Due(1000, kReleased), Due(20'000, kUnknown, kNames)}});
+  };
+  Run(script, 3);
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
 TEST_F(Chains, HoldsRefuteATraceWhoseAnswersComeNoLater) {
   const auto script = [&] {
     Serve({.answered = 40'000 + Between(0, 500), .calls = {Due(Between(1000, 20'000), SeldomReleased())}});

@@ -45,13 +45,16 @@ CallKind::Key KindOf(const LinkedCall& call, std::span<const LinkedCall> calls) 
 }
 
 // A slower call of the same request may end the wait for this one, as a timeout would.
-bool IsReleased(const LinkedCall& call, std::span<const LinkedCall> calls) {
+bool HasRival(const LinkedCall& call, std::span<const LinkedCall> calls) {
   const auto outlasts = [&](const LinkedCall& other) {
     return !IsPieceOf(other, call) && other.row.called < call.row.replied &&
            other.row.replied > call.row.replied && other.row.replied <= call.row.answered;
   };
-  return call.row.witness == Witness::kReleased && call.habit->IsWitnessed() &&
-         std::ranges::none_of(calls, outlasts);
+  return std::ranges::any_of(calls, outlasts);
+}
+
+bool IsReleased(const LinkedCall& call, std::span<const LinkedCall> calls) {
+  return call.row.witness == Witness::kReleased && call.habit->IsWitnessed() && !HasRival(call, calls);
 }
 
 // A prompt next call would not do: it may only join an earlier job, and end no later for a late start.
@@ -107,6 +110,7 @@ void Judge(LinkedCall& call, std::span<const LinkedCall> calls) {
   call.wants_marks = (!call.went_on && prompt && !call.passes && kind.IsUndecided()) ||
                      (call.traced && PassingOf(call) == Passing::kUnknown && call.lateness().IsUndecided());
   call.bets = BetsOn(call);
+  call.has_rival = call.row.witness == Witness::kReleased && HasRival(call, calls);
 }
 
 Obstacle ObstacleOf(const LinkedCall& call, std::span<const LinkedCall> calls) {
@@ -176,7 +180,7 @@ void Learn(const LinkedCall& call) {
     kind.AddMark(call.went_on);
     kind.lateness().AddMark(times, held);
   } else {
-    kind.AddUnheld(call.needed, row.witness);
+    kind.AddUnheld(call.needed, call.has_rival ? Witness::kLinked : row.witness);
     kind.lateness().AddUnheld(times);
   }
 }

@@ -67,6 +67,7 @@ struct LinkedCall {
   HoldsNeeded needed;
   bool went_on = false;      // of a mark
   bool traced = false;       // it is linked, as such calls usually are, and those links are borne out
+  bool has_rival = false;    // it seems released, but a slower call may have ended its wait
   bool passes = false;       // it is prompt or linked, holds can test its kind, and its own hold didn't fail
   bool wants_marks = false;  // more marks may give its kind a margin, or show whether that absorbs delays
   StepBets bets;
