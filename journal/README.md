@@ -265,6 +265,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Some catalog input was silently widened, dropped or drafted](bugs/catalog-input-was-silently-changed.md)
 - [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
 - [`cause` named healthy services](bugs/cause-named-healthy-services.md)
+- [A census listed a socket pair that it caught half made](bugs/census-catches-a-pair-half-made.md)
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
 - [The checks excused crashes, older versions and uncounted overruns](bugs/checks-that-excused-a-breach.md)
 - [Claims leave the map with no true record, or never leave](bugs/claims-outlive-their-rules.md)

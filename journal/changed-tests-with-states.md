@@ -18,4 +18,6 @@ A model that wrote none of the code read the changed and deleted tests from 5817
 - The fault checker judges all of a batch's copies at the time of the last reading, when it asks whether they may have been thinned.
 - [The allocator](allocator.md) has no test of the memory that it keeps.
 
-It also found that [a fix for tunnels](bugs/a-tunnel-spares-every-service.md) let a request be held twice, and that agents would have waited for the allocator's lock. Both were mended.
+After that reading, the fixture `OneEmptyAndOneAway` failed twice by wiping a controller before most collectors knew the first version, so that the new leader rightly refused. It now waits for them. Nobody else has read that change.
+
+The reader also found that [a fix for tunnels](bugs/a-tunnel-spares-every-service.md) let a request be held twice, and that agents would have waited for the allocator's lock. Both were mended.

@@ -26,3 +26,18 @@ In the first run the checker saw five of the seven long holds. The longest took 
   The later builds [pace their holds](pricing-marks.md), and made half as many. The stalls differed too, so we can't say which did that.
 - **A bug was another part.** A replay of the second run's records listed each call's trials, and many busy calls had none at all. [The machines' own tunnel](bugs/a-tunnel-spares-every-service.md) made every service spare the clients on its hosts.
   No lab has such a tunnel, and it may well have been there in 0.4.0's run too.
+
+## With that bug mended
+
+0b3a1969 ran once on 21 such machines, with no checker. They lost 0 to 7% of their CPU, so they were calmer than those of the third run, and the fix has only a part of the credit.
+
+| | real | simulated, with stalls |
+| --- | --- | --- |
+| `calls` | 129 | 118 |
+| `depends` | **95** | 92 |
+| Holds, and those over 5 ms | 14,023 and 6 | 8,877 and 17 |
+
+That meets the aim of 80%, also against the best simulation of any of these builds, which had 115. 0.4.0 had 16 long holds in 8,977. No claim was false.
+All 83 gains that were checked lay in their intervals, but the median interval was 11 times as wide as its gain, where the simulator's is under twice. We did not find out why.
+
+The four runs took 46 core-hours. The run on 1,000 machines, which waited for this aim, is still to be made.

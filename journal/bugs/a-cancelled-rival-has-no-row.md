@@ -7,6 +7,6 @@ State: fixed
 **Cause.** A reply is not released while a slower call of the same request could have ended the wait. That rule read the rows, and a call that is closed before its reply has none.
 
 **Fix.** The linker notes when each such call was out, and releases no reply that came meanwhile. A goodbye before a close is out for only a moment, so it spoils nothing.
-A rival that was read to its end stopped the proof but not the traced row, which counted the raw witness. It now stops both.
+A rival that was read to its end stopped the proof but not the traced row, which counted the raw witness. It now stops both. On real processes the three hedging scenes are now only possible, beside a plain control that was proved.
 
 **Tests.** `LinkerTest.AReplyReleasesNothingWhileARivalIsOutThatIsThenCancelled` and `Chains.AReplyThatASlowerRivalCouldHaveReplacedIsNotTraced`.

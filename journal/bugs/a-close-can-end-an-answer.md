@@ -8,6 +8,6 @@ State: fixed
 **Cause.** The kernel's witness took the last send for the end of an answer. It knew of closes, but only forgot the socket, and it didn't see `shutdown` at all.
 
 **Fix.** A server's close or shutdown counts as a piece of its last answer, so a reply that came before it is no longer ignored.
-`why` also said "most requests don't wait" of any answer whose first piece left early. It now says that the rest may wait.
+`why` also said "most requests don't wait" of any answer whose first piece left early. It now says that the rest may wait. The real scene is now only possible.
 
 **Test.** `LinkerTest.TheCloseOfAConnectionMayBeTheLastPieceOfAnAnswer`.

@@ -8,7 +8,7 @@ Those machines pass their traffic through a local forwarder, which gets hundreds
 So every service was taken to call itself, and spared all clients on its own hosts.
 
 The wrong assumption was that nameless calls are brief, as after an agent's start. Now one doesn't count if the server's program is known, and neither that nor an unknown one is seen to call the service.
-The service's hosts are then only unsure, so no instance holds two nested exchanges. The first fix did that only once some other program was seen to call the service, and a second reader found three loops that it left open. A replay of the records found 19,760 such sparings, and none with the change. It has not been run on such machines since.
+The service's hosts are then only unsure, so no instance holds two nested exchanges. The first fix did that only once some other program was seen to call the service, and a second reader found three loops that it left open. A replay of the records found 19,760 such sparings, and none with the change. [The next run](../links-on-real-machines.md#with-that-bug-mended) proved 95.
 
 A service's nameless call that leaves through a local proxy, and comes back to another instance only, is no longer found.
 

@@ -9,16 +9,18 @@ namespace ripplemap {
 
 // The kernel knows most pairs from their SYNs. This finds the others, and has it pass over their packets.
 void Owners::TakeOutPairs(OpenConnections& open) {
+  const auto is_to_no_service = [&](const Endpoints& ends) {
+    return IsEphemeralPort(ends.server_port) && !translations_.IsPlanned({ends.server, ends.server_port});
+  };
   const auto may_be_pair = [&](const OpenConnection& connection) {
-    const Endpoints& ends = connection.ends;
-    return connection.server_inode != 0 && IsEphemeralPort(ends.server_port) &&
-           !translations_.IsPlanned({ends.server, ends.server_port});
+    return connection.server_inode != 0 && is_to_no_service(connection.ends);
   };
   absl::flat_hash_map<uint32_t, std::set<const ProcessTree::Process*>> holders;  // by inode
   std::erase_if(open, [&](const auto& entry) {
     const OpenConnection& connection = entry.second;
+    // A pair that has yet to be accepted, or is half closed, has no server's inode.
+    if (is_to_no_service(connection.ends) && own_pairs_.Find(ToWire(connection.ends))) return true;
     if (!may_be_pair(connection)) return false;
-    if (own_pairs_.Find(ToWire(connection.ends))) return true;
     holders[connection.inode];
     holders[connection.server_inode];
     return false;

@@ -38,9 +38,10 @@ void PlanBoard::ReviseLimits() {
 
 void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plans changed) {
   std::vector<std::pair<HostId, Plan>> skimmed;
-  for (auto& [id, bytes] : changed) {
-    PlanPartners partners = PartnersOf(bytes);
-    skimmed.emplace_back(id, Plan{std::move(bytes), std::move(partners)});
+  while (!changed.empty()) {
+    auto plan = changed.extract(changed.begin());
+    PlanPartners partners = PartnersOf(plan.mapped());
+    skimmed.emplace_back(plan.key(), Plan{std::move(plan.mapped()), std::move(partners)});
   }
   const absl::MutexLock lock(&mutex_);
   term_ = term;

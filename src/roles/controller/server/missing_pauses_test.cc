@@ -118,6 +118,10 @@ TEST_F(Controllers, APauseWaitsForSlowCollectorsWhileAControllerIsAway) {
 class OneEmptyAndOneAway : public Controllers {
  protected:
   void BeginTerm(const pb::Motion& last_at_the_absent) {
+    // Unless most collectors know the version, the new leader rightly refuses to go on.
+    for (size_t i = 0; i < site_.size(); ++i)
+      ASSERT_TRUE(Eventually([&] { return WatermarkFile(site_.disk(i)).Raise({}).version() > 0; }));
+    AwaitWitnesses();
     for (auto& running : running_) running.reset();
     machines_[1].Agree(last_at_the_absent);
     machines_[1].down = true;
