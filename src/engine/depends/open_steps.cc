@@ -17,7 +17,7 @@ constexpr double kMarksToProve = 8;
 constexpr double kSecondsToProve = 40;
 constexpr double kSecondsIfAsked = 8;
 constexpr double kSecondsToPublish = 15;
-constexpr double kMostSeconds = kDay / kSecond;  // a test that would take longer gets no marks
+constexpr double kMostSeconds = double{kDay} / kSecond;  // a test that would take longer gets no marks
 // One chain is enough for a proof, so one that is this much rarer than another can wait.
 constexpr double kRarerThanBusiest = 3;
 // A step that has had more marks than this is slowed in proportion, since it may never end.

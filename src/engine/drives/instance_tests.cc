@@ -27,9 +27,8 @@ constexpr float kSurestScore = 2;
 constexpr double kNatsOfProof = 16;
 // Each hold may overrun in a stall and rest its host, so a host can make only some hundreds in an hour. The
 // tests that need fewest must get those first. A test gets holds once it needs no more than kFirstHolds, and
-// one more for each second of its age. It gets them slowly unless it needs few.
+// one more for each second of its age. Those that needed more at first get them slowly.
 constexpr double kFirstHolds = 500;
-constexpr double kFewHolds = 200;
 constexpr double kQuickHoldsPerSecond = 1;
 constexpr double kSlowHoldsPerSecond = 0.4;
 // A bet opens a test, which raises every claim's threshold. One that would need more holds is not worth that.
@@ -184,7 +183,7 @@ void InstanceTests::AddWish(pb::Wishes& wishes) const {
     const double information = Information(test);
     if (information * (kFirstHolds + static_cast<double>(test.age) / kSecond) < kNatsOfProof) continue;
     holds_per_s = std::max(
-        holds_per_s, information * kFewHolds >= kNatsOfProof ? kQuickHoldsPerSecond : kSlowHoldsPerSecond);
+        holds_per_s, information * kFirstHolds >= kNatsOfProof ? kQuickHoldsPerSecond : kSlowHoldsPerSecond);
   }
   pb::Wish& wish = *wishes.add_list();
   wish.set_kind(pb::Wish::SWAPS);

@@ -97,6 +97,17 @@ std::optional<Diagnosis> DiagnoseFewRequests(const MapSources& sources, ServiceI
       Obstacle::kQuietCallee};
 }
 
+Diagnosis DiagnoseNoRecords(const Catalog& catalog, ServiceId service) {
+  const std::span<const HostId> hosts = catalog.HostsOf(service);
+  if (!hosts.empty() && std::ranges::all_of(hosts, [&](HostId id) { return catalog.host(id).agentless(); })) {
+    return {"its hosts have no agent, so its own calls are not recorded",
+            "Export its hosts' flows, or declare its calls. The calls to it are tested all the same.",
+            Obstacle::kNoRecords};
+  }
+  return {"no complete records come from its hosts", "Check their agents with `ripplemap status`.",
+          Obstacle::kNoRecords};
+}
+
 std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId service) {
   if (const Identities::Doubt* doubt = sources.identities.DoubtOf(service, sources.now)) {
     Diagnosis diagnosis = Diagnose(*doubt, sources.catalog);
@@ -128,17 +139,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
       return sources.claims.Published(ClaimOf(service, ClaimKind::kCalls, callee)) == nullptr;
     });
   }
-  const std::span<const HostId> hosts = sources.catalog.HostsOf(service);
-  const auto is_agentless = [&](HostId id) { return sources.catalog.host(id).agentless(); };
-  if (!reporting && !hosts.empty() && std::ranges::all_of(hosts, is_agentless)) {
-    return Diagnosis{
-        "its hosts have no agent, so its own calls are not recorded",
-        "Export its hosts' flows, or declare its calls. The calls to it are tested all the same.",
-        Obstacle::kNoRecords};
-  }
-  if (!reporting)
-    return Diagnosis{"no complete records come from its hosts", "Check their agents with `ripplemap status`.",
-                     Obstacle::kNoRecords};
+  if (!reporting) return DiagnoseNoRecords(sources.catalog, service);
   if (!has_messages) {
     return Diagnosis{
         "flow records show neither which program made a call nor when an answer left, so its calls are "

@@ -55,6 +55,11 @@ void Mutex::ReaderUnlock() {
   PassOn<&Mutex::ReaderUnlock>("_ZN4absl7debian35Mutex12ReaderUnlockEv", this);
 }
 
+void Mutex::Await(const Condition& cond) {
+  const LetGo wait(this);
+  PassOn<&Mutex::Await>("_ZN4absl7debian35Mutex5AwaitERKNS0_9ConditionE", this, &cond);
+}
+
 bool Mutex::AwaitWithTimeout(const Condition& cond, Duration timeout) {
   const LetGo wait(this);
   return PassOn<&Mutex::AwaitWithTimeout, bool>(

@@ -66,9 +66,10 @@ GainFlow::GainFlow(const CallGraph& graph, const Catalog& catalog, ServiceId fro
       requests_per_span_(graph.PerSpan(from, graph.node(from).requests, catalog)) {
   std::vector<ServiceId> unplaced;
   Search(from, unplaced);
-  for (auto cycle = cycles_.rbegin(); cycle != cycles_.rend(); ++cycle) {
-    Settle(*cycle);
-    for (const ServiceId id : *cycle) FindHiddenWays(id);
+  std::ranges::reverse(cycles_);
+  for (const std::vector<ServiceId>& cycle : cycles_) {
+    Settle(cycle);
+    for (const ServiceId id : cycle) FindHiddenWays(id);
   }
 }
 

@@ -83,7 +83,7 @@ class GainFlow {
   const Catalog& catalog_;
   const ServiceId from_;
   const double requests_per_span_;
-  // The services that call each other in a circle, or else one service. Callees come before their callers.
+  // The services that call each other in a circle, or else one service. Callers come before their callees.
   std::vector<std::vector<ServiceId>> cycles_;
   absl::flat_hash_map<ServiceId, Reached> into_;
   std::vector<Group> groups_;                 // of the service that is being passed
