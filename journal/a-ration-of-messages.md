@@ -101,3 +101,18 @@ Two real detectors that needed 13% of a core each were held to 6% for 100 s, bef
 
 A message costs 350 to 600 ns on the crowded machine, with its share of the traces, against an aim of 60. The profile is now flat: allocation is 9%, and no other function has over 5%.
 A host's span has records of many pairs of addresses, each with three vectors, and each relay is several protobuf messages that three briefings in a row repeat. Flat tables for both would be the next step.
+
+## Beside 0.5.0, at Kestrel's size
+
+`ripplemesh bench pipeline --cores 12 --seconds 180 --beforehand` ran alternately on a quiet machine. Only two runs of each fitted in the time, and only the first of each read its records back. No claim was false.
+
+| | 0.5.0 | f6e5a2e5 | aim |
+| --- | --- | --- | --- |
+| Cores in the third minute | 11.9, 11.9 | 5.9, 7.0 | 4.8 |
+| Of those, detectors | 4.9, 6.2 | 3.2, 3.8 | |
+| Lag at the end, s | 69, 29 | 5.1, 5.4 | |
+| Slowest 1% of acknowledgements, ms | 7,846, 2,646 | 92, 139 | 20 |
+| TB a day | 19.2 | 2.95 | 3 |
+| Due calls proved | 74.5%, 79.0% | 78.1%, 78.0% | no lower |
+
+0.5.0 filled its 12 cores and fell behind, so it would have needed more.
