@@ -185,10 +185,12 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
+- [The test with softflowd no longer proves all three `drives` in time](bugs/softflowd-test-misses-a-drives.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 
 ## Partly fixed
 
+- [A collector's session that waited to read was never freed](bugs/a-paused-session-outlives-its-server.md)
 - [Each fault left collectors with more connections](bugs/collectors-keep-every-agents-connection.md)
 - [BPF data planes went around the hook, and spans stayed complete](bugs/data-planes-go-around-the-hook.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)

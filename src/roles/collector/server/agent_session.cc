@@ -51,12 +51,10 @@ void AgentSession::Read() {
   }));
 }
 
-// Refusing would have the agent send everything again, so it is only made to wait for its answers. After a
-// heartbeat the answer goes first too, or gRPC would widen the window in a packet of its own.
+// Refusing would have the agent send everything again, so it is only made to wait for its answers.
 void AgentSession::ReadIfRoom() {
   if (ending_) return;
-  const bool waits = !pending_.empty() && (ingest_.Crowded() || pending_.back().is_heartbeat);
-  paused_ = waits ? shared_from_this() : nullptr;
+  paused_ = pending_.empty() || !ingest_.Crowded() ? nullptr : shared_from_this();
   if (!paused_) Read();
 }
 
@@ -72,10 +70,8 @@ grpc::Status AgentSession::OnMessage() try {
     ledger_.NoteAcknowledged(host_, incoming_.first_acknowledged_span(), incoming_.end_acknowledged_span());
   const bool follows_failure =
       std::ranges::any_of(pending_, [](const Pending& one) { return !one.error.empty(); });
-  pending_.push_back({.serial = serial,
-                      .received_at = SystemClock().Steady(),
-                      .agent_hears = !incoming_.unanswered(),
-                      .is_heartbeat = batches->empty()});
+  pending_.push_back(
+      {.serial = serial, .received_at = SystemClock().Steady(), .agent_hears = !incoming_.unanswered()});
   if (follows_failure) return grpc::Status::OK;  // it will be sent again
   const Done done = [weak = weak_from_this(), serial](const std::string& error) {
     if (const auto self = weak.lock()) self->OnWritten(serial, error);
@@ -98,8 +94,8 @@ void AgentSession::OnWritten(uint64_t serial, const std::string& error) {
     if (pending_.front().agent_hears) agents_.NoteServed(host_);
   }
   if (pending_.empty()) owing_.erase(this);
-  Update();
   if (paused_) ReadIfRoom();
+  Update();
 }
 
 void AgentSession::Update() {

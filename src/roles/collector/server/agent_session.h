@@ -45,7 +45,6 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
     uint64_t serial = 0;
     Micros received_at = 0;
     bool agent_hears = false;
-    bool is_heartbeat = false;
     bool durable = false;
     std::string error;
   };
