@@ -7,5 +7,7 @@ State: open
 
 **Tried, with no effect.** We gave tests of up to 500 holds the quicker pace, and kept that. We also put back the tests of `drives` as they were before f7886089, for two runs.
 
+`ripplemesh run tests/exports/mesh.json --softflowd --seconds 170` on four builds side by side proved one `drives` at 581792f2, none at 4d68a5f3, two at 898247fa and three at 177ae9dc, and never `auth users`. So the test may always have been near its limit.
+
 **Not yet tried.** The governor's pacing (063aa37f), the cap on pairs and the ration (0a61da4c and decba43c), and the exporters' later start (4ddb77ab) all came in between. Bisect those.
 The demo with softflowd also proved nothing in two runs on a starved machine, where it had proved three calls.
