@@ -7,6 +7,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 ## Decisions
 
 - [Each host has a ration, and each detector a budget](a-ration-of-messages.md)
+- [A thousand machines, a fifth of them on flow records](a-thousand-machines.md)
 - [Adopting services](adoption.md)
 - [Against the first version](against-first-map.md)
 - [The agent's cost for each request, and its timers](agent-cost.md)
