@@ -43,6 +43,27 @@ During the bank's run the hypervisor took a quarter of the CPU. With no delay it
 Still, five of the eight measurements were 1.5 to 2.6 times the estimate. That may be the cost of waking a stolen CPU after each delay, or a real shortfall. A quiet machine must tell. No floor was above 0, since so young a map had shown too few waits.
 Two later runs of the shop, on two cores, were ended as noise: their baselines moved by up to 240 ms.
 
-A tester found an estimate of 182 ms for a loss of 35, with six parallel calls to one callee and nothing yet proved. The range held. Until a gain is measured, all calls count as in line.
+A tester found an estimate of 182 ms for a loss of 35, with six parallel calls to one callee and nothing yet proved. The range held.
 
 With 40,000 made-up services, most of them in one ring of calls, an answer took 0.4 to 0.6 s on a busy core.
+
+## A range that assumes less
+
+Reading the code for what the range took for granted gave seven unit tests, all of which failed. Each is a way for a true loss to lie outside it, or for the estimate to be several times off.
+
+| the old rule | a case that breaks it | now |
+| --- | --- | --- |
+| A proved step counted in the floor by its *estimated* gain, or whole if it had none | Six parallel calls, or a handler that pads its answers | Only `gain_low` counts |
+| A caller bore at least a third of its even share of its callee's round trips | It uses a part of the callee that never crosses | The floor has only the entry point's own edges, less all calls that could have stayed on one side |
+| And at most three times that share | A small caller makes all of them | It may bear all, unless its `gain_high` rules that out |
+| A turn cost one round trip | With Nagle's algorithm, each piece of a message waits for an acknowledgement | The ceiling counts every message of both ends |
+| A queue added at most a half | The requests already queue | There is then no ceiling |
+| A quicker call beside a slower one counted whole | Six parallel calls with a *measured* gain of 1 still counted as six | It counts once for each request |
+
+The floor needs no pass over the graph any more. The calls of `gain_low` lie on one critical path, so they add up over the callees, nested or not.
+A chain of proved steps gives no floor by itself, even where the middle service has one caller: `gain_low` is at most nine tenths of the calls, and the last tenth may be the ones that cross.
+So `ANewConnectionPaysForItsHandshakeAndItsLogin`, which expected a floor from a chain, now has the entry point's own edge, and the same limits.
+
+Without a gain nothing shows the order of calls. Bounding it by the caller's latency over the callee's would need the health of every edge above the cut, and says nothing where calls are quick. So both orders are worked out, and no one estimate is given where they differ by over twice. `blast-radius` does the same, and gives only its range.
+
+Which of these caused the bank's four misses is not known. No floor was above 0 there, so they were the ceiling's or the noise's.

@@ -138,13 +138,16 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
                 "said": loss["text"],
                 "held": loss["least_ms"] <= measured <= loss.get("most_ms", measured),
                 "has_ceiling": "most_ms" in loss,
-                "error": round(loss.get("ms", 0) / measured - 1, 2),
+                "error": round(loss["ms"] / measured - 1, 2) if "ms" in loss else None,
             }
         )
         print(json.dumps(outcomes[-1]), flush=True)
     held = sum(outcome["held"] for outcome in outcomes)
-    error = statistics.median(abs(outcome["error"]) for outcome in outcomes)
-    print(f"The range held in {held} of {len(outcomes)} moves, and the median error was {error:.0%}.")
+    errors = [abs(outcome["error"]) for outcome in outcomes if outcome["error"] is not None]
+    error = statistics.median(errors) if errors else None
+    print(f"The range held in {held} of {len(outcomes)} moves. {len(errors)} had one estimate.")
+    if error is not None:
+        print(f"Their median error was {error:.0%}.")
     return {"held": held, "median_error": error, "moves": outcomes}
 
 

@@ -10,6 +10,7 @@
 #include "questions/monitor/change_words.h"
 #include "questions/monitor/health.h"
 #include "questions/monitor/round_trips.h"
+#include "questions/query/amounts.h"
 #include "questions/query/failure.h"
 #include "questions/query/headlines.h"
 #include "questions/query/unknowns.h"
@@ -123,14 +124,25 @@ std::vector<ServiceId> ChooseCompanions(const Graph& graph, const RoundTrips& tr
 pb::Move::Loss LossOf(const Trips& trips, double rtt_ms) {
   const Interval ms = trips.range * Interval::Exactly(rtt_ms);
   pb::Move::Loss loss;
-  if (!trips.guessed) loss.set_ms(std::clamp(trips.estimate * rtt_ms, ms.low, std::max(ms.low, ms.high)));
   loss.set_least_ms(ms.low);
   if (ms.bounded()) loss.set_most_ms(ms.high);
   const std::string range = query::RangeText(ms, " ms");
-  loss.set_text(ms.high == 0       ? "nothing"
-                : loss.has_ms()    ? fmt::format("~{} ms ({})", query::Rough(loss.ms()), range)
-                : ms == Interval() ? "an unknown time"
-                                   : range);
+  const double in_line = std::clamp(trips.estimate * rtt_ms, ms.low, ms.high);
+  const double abreast = std::clamp(trips.abreast * rtt_ms, ms.low, ms.high);
+  if (ms.high == 0) {
+    loss.set_ms(0);
+    loss.set_text("nothing");
+  } else if (trips.guessed) {
+    loss.set_text(range == "?" ? "an unknown time" : range);
+  } else if (query::OrderMatters(in_line, abreast)) {
+    loss.set_text(fmt::format("~{} ms if calls go one after another, and ~{} ms if side by side ({})",
+                              query::Rough(in_line), query::Rough(abreast),
+                              range == "?" ? query::kNoCeiling : range));
+  } else {
+    loss.set_ms(in_line);
+    loss.set_text(
+        fmt::format("~{} ms ({})", query::Rough(in_line), range == "?" ? query::kNoCeiling : range));
+  }
   return loss;
 }
 
@@ -227,8 +239,8 @@ void AddNotes(const Graph& graph, const ServiceSet& moved, const Cut& cut, pb::M
   answer.add_notes(
       "The figures are means over all of an entry point's requests. Some kinds of request lose far more.");
   answer.add_notes(
-      "The range assumes that no caller's requests cost over three times a service's average, or under a "
-      "third.");
+      "The range begins with the waits that are shown to pass a short delay on. A timeout may cut a long one "
+      "short.");
   answer.add_notes(
       "A reply of over about 14 kB on a new connection takes further round trips, which are not counted.");
 }
@@ -265,8 +277,8 @@ pb::Move PlanMove(Control* cluster, const Graph& graph, const MoveQuestion& ques
   if (first == kNoService) {
     answer.add_summary(fmt::format("{}, no entry point is known to wait for a call that crosses.", premise));
   } else {
-    answer.add_summary(fmt::format("{}, a request to {} loses {}.", premise, graph.name(first),
-                                   answer.entries(0).loss().text()));
+    answer.add_summary(fmt::format("{}, a request to {} loses {}, or more if a pool fills up.", premise,
+                                   graph.name(first), answer.entries(0).loss().text()));
     if (answer.entry_count() > 1)
       answer.add_summary(
           fmt::format("{} may lose time too.", Count(answer.entry_count() - 1, "other entry point")));

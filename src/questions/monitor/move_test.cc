@@ -37,13 +37,16 @@ class MoveTest : public testing::Test, query::SavedMaps {
     const double each = per_s / map_.requests_per_s().at(from);
     query::AddWait(map_, from, to, each).set_calls_per_s(per_s);
     (*map_.mutable_requests_per_s())[to] += per_s;
+    return Depend(from, to, each);
+  }
+  pb::Edge& Depend(const std::string& from, const std::string& to, double gain) {
     pb::Edge& depends = query::AddEdge(map_, from, to, "depends");
-    depends.set_gain(each);
-    depends.set_gain_low(each);
+    depends.set_gain(gain);
+    depends.set_gain_low(gain);
     return depends;
   }
   // What the agents have counted of each call.
-  void Count(ServiceId from, ServiceId to, float turns, float openings) {
+  pb::Exchanges& Count(ServiceId from, ServiceId to, float turns, float openings) {
     pb::HealthCounts::Edge& edge = *counts_.add_edges();
     edge.set_caller(from);
     edge.set_callee(to);
@@ -52,6 +55,7 @@ class MoveTest : public testing::Test, query::SavedMaps {
     usual.set_requests(100);
     usual.add_answered(100 * turns);
     usual.set_openings(100 * openings);
+    return usual;
   }
 
   pb::Move Plan(const std::vector<std::string>& names, const std::string& rtt = "10ms") {
@@ -113,6 +117,64 @@ TEST_F(MoveTest, CallsSideBySideCostAsMuchAsTheSlower) {
   EXPECT_DOUBLE_EQ(Loss({"cache"}).ms(), 5);
   EXPECT_DOUBLE_EQ(Loss({"cache", "db"}).ms(), 5);
   EXPECT_GE(Loss({"cache", "db"}).most_ms(), 10);
+}
+
+TEST_F(MoveTest, SixCallsAtOnceCostOneRoundTrip) {
+  pb::Edge& depends = Call("web", "db", 600);
+  depends.set_gain(1);
+  depends.set_gain_low(0.8);
+  const pb::Move::Loss loss = Loss({"db"});
+  EXPECT_DOUBLE_EQ(loss.ms(), 10);
+  EXPECT_DOUBLE_EQ(loss.least_ms(), 8);
+}
+
+TEST_F(MoveTest, CallsWhoseOrderIsUnknownGiveBothFiguresAndNoFloor) {
+  query::AddWait(map_, "web", "db", 6).set_calls_per_s(600);
+  const pb::Move::Loss loss = Loss({"db"});
+  EXPECT_FALSE(loss.has_ms());
+  EXPECT_EQ(loss.least_ms(), 0);
+  EXPECT_THAT(loss.text(), HasSubstr("~60 ms if calls go one after another, and ~10 ms if side by side"));
+}
+
+TEST_F(MoveTest, AWaitThatPaddingMayAbsorbGivesNoFloor) {
+  Call("web", "db", 100).set_gain_low(0);
+  EXPECT_EQ(Loss({"db"}).least_ms(), 0);
+}
+
+TEST_F(MoveTest, TheRangeHoldsWhicheverCallersRequestsCross) {
+  (*map_.mutable_requests_per_s())["pooler"] = 950;
+  Call("pooler", "api", 950);
+  Call("api", "db", 100);
+  const auto of_web = [this] {
+    const pb::Move move = Plan({"db"});
+    return std::ranges::find(move.entries(), "web", &pb::Move::Entry::service)->loss();
+  };
+  EXPECT_EQ(of_web().least_ms(), 0) << "none of the calls to db may be for web";
+  EXPECT_GE(of_web().most_ms(), 10) << "or all of them";
+  Depend("web", "db", 0.04).set_gain_high(0.06);
+  EXPECT_DOUBLE_EQ(of_web().least_ms(), 0.4);
+  EXPECT_LT(of_web().most_ms(), 2.5);
+}
+
+TEST_F(MoveTest, WaitsThatMayStayOnOneSideAreNotInTheFloor) {
+  Call("api", "db", 50);
+  Call("web", "db", 100).set_gain_low(1.5);
+  EXPECT_DOUBLE_EQ(Loss({"db"}).least_ms(), 15);
+  EXPECT_THAT(Loss({"api", "db"}).least_ms(), testing::AllOf(testing::Gt(14), testing::Le(15)));
+}
+
+TEST_F(MoveTest, RequestsThatAlreadyQueueLeaveNoCeiling) {
+  pb::Edge& depends = Call("api", "db", 50);
+  depends.clear_gain();
+  depends.set_why_no_gain("its requests queue");
+  EXPECT_FALSE(Loss({"db"}).has_most_ms());
+}
+
+TEST_F(MoveTest, EachPieceOfAReplyMayCostARoundTrip) {
+  Call("web", "db", 100);
+  Count(0, 3, 1, 0).set_replies(300);
+  EXPECT_DOUBLE_EQ(Loss({"db"}).ms(), 10);
+  EXPECT_GE(Loss({"db"}).most_ms(), 30);
 }
 
 TEST_F(MoveTest, ARingOfCallsCountsEachRoundTripOnce) {

@@ -11,11 +11,9 @@ using query::Call;
 using query::Graph;
 
 // These are fitted, to the shop of tests/stack. journal/planning-a-move.md has the runs.
-constexpr double kUnevenness = 3;
 constexpr double kErrorOfCounts = 0.1;
 constexpr double kBusiestWorker = 0.5;
-constexpr double kLeastShownShare = 0.5;
-constexpr double kLeastTracedShare = 0.7;
+constexpr double kLeastShareOfOthers = 1.0 / 3;
 // With more requests open at a time, they may share a connection's turns by chance.
 constexpr double kRarelyOverlapping = 0.3;
 constexpr double kLeastCountedRequests = 20;
@@ -44,7 +42,7 @@ Requests RequestsFromOthers(const Graph& graph, ServiceId id) {
   for (const query::Channel* channel : graph.UnexplainedInto(id)) {
     if (channel->from == id) own += Middle(channel->rate.per_s());
   }
-  const double others = std::max(1 - own / Middle(all), 1 / kUnevenness);
+  const double others = std::max(1 - own / Middle(all), kLeastShareOfOthers);
   // The map's own range is far wider, since it allows for each turn of a handshake to be a request.
   return {Middle(all) * others, all * Interval{(1 - kErrorOfCounts) * others, (1 + kErrorOfCounts) * others}};
 }
@@ -56,9 +54,10 @@ double AwaitedShare(const Call& call, double turns_per_request) {
   return call.depends->gain() < turns_per_request ? call.depends->gain() / turns_per_request : 1;
 }
 
-// Whether its calls are shown to hold up the answers by themselves, so that they add to the caller's others.
-bool IsInLine(const Call& call, double turns_per_request) {
-  return call.depends != nullptr && call.depends->gain_low() >= kLeastShownShare * turns_per_request;
+// The share of a step's turns that is left if each request that takes the step makes only one.
+double FirstShare(const Call& call, double turns_per_request) {
+  const double calling = call.rates.share_measured ? call.rates.share.low : 1;
+  return calling < turns_per_request ? calling / turns_per_request : 1;
 }
 
 bool Moved(double before, double now) { return std::abs(now - before) > kSettled * std::min(before, now); }
@@ -68,10 +67,10 @@ struct Term {
   ServiceId callee;
   Trips crossing;      // for each second
   double calls_per_s;  // as estimated
-  Interval share;      // of the callee's round trips, those that are for these calls
   double awaited;
-  double surely_awaited;
-  bool in_line;
+  double first;
+  bool has_gain;
+  bool queues;
 };
 
 struct Sum {
@@ -122,30 +121,85 @@ std::vector<ServiceId> AboveTheCut(const Graph& graph, const query::ServiceSet& 
   return order;
 }
 
-// `per_s` has each service's round trips for each second, and `most` bounds them all.
+// The round trips of steps that run one after another.
+class InLine {
+ public:
+  void Add(const Term& term, double trips) {
+    sum_ += term.awaited * trips;
+    heaviest_ = std::max(heaviest_, term.awaited * trips);
+    beside_ = std::max(beside_, term.first * trips);
+  }
+  // A quicker call that is delayed becomes the slower one.
+  double total() const { return sum_ + std::max(beside_ - heaviest_, 0.0); }
+
+ private:
+  double sum_ = 0;
+  double heaviest_ = 0;  // of the steps that the answers wait for
+  double beside_ = 0;    // and of those that run beside a slower one, so that the answers mostly don't
+};
+
+// `per_s` has each service's round trips for each second, and `most` bounds them all. It gives no lower end.
 Trips Total(const Sum& sum, const std::vector<Trips>& per_s, const std::vector<double>& requests_per_s,
             double most) {
   Trips total;
-  double heaviest = 0;  // of the steps that the answers wait for
-  double beside = 0;    // and of those that run beside a slower one, so that the answers mostly don't
-  double heaviest_sure = 0;
+  InLine all;
+  InLine with_gains;
   for (const Term& term : sum.terms) {
     const Trips& onward = per_s[term.callee];
-    const double all = requests_per_s[term.callee];
-    const double share = term.calls_per_s < all ? term.calls_per_s / all : 1;
-    const double trips = term.crossing.estimate + share * onward.estimate;
-    total.estimate += term.awaited * trips;
-    heaviest = std::max(heaviest, term.awaited * trips);
-    beside = std::max(beside, trips);
+    const double requests = requests_per_s[term.callee];
+    const double share = term.calls_per_s < requests ? term.calls_per_s / requests : 1;
+    all.Add(term, term.crossing.estimate + share * onward.estimate);
+    const double abreast = term.crossing.estimate + share * onward.abreast;
+    if (term.has_gain) {
+      with_gains.Add(term, abreast);
+    } else {
+      total.abreast = std::max(total.abreast, term.first * abreast);
+    }
     total.guessed |= term.crossing.guessed || onward.guessed;
-    const Interval range = term.crossing.range + term.share * onward.range;
-    total.range += {term.in_line ? term.surely_awaited * range.low : 0, range.high};
-    heaviest_sure = std::max(heaviest_sure, term.surely_awaited * range.low);
+    total.queues |= term.queues || onward.queues;
+    total.range.high += term.crossing.range.high + onward.range.high;
   }
-  // A quicker call that is delayed becomes the slower one.
-  total.estimate += beside - heaviest;
-  total.range = {std::max(total.range.low, heaviest_sure), std::min(total.range.high, most)};
+  total.range.high = std::min(total.range.high, most);
+  total.estimate = std::min(all.total(), total.range.high);
+  total.abreast = std::min(std::max(total.abreast, with_gains.total()), total.estimate);
   return total;
+}
+
+// The calls into one service, for each second.
+struct Arrivals {
+  double crossing = 0;
+  double most_staying = 0;                  // from its own side of the cut
+  double most_trips = 0;                    // of those that cross
+  double fewest_each = Interval::kEndless;  // round trips of one that crosses
+};
+
+double MostStaying(const Graph& graph, const query::ServiceSet& moved, ServiceId id) {
+  double most = 0;
+  for (const Call& call : graph.Callers(id))
+    most += moved[call.other] == moved[id] ? call.calls_range.high : 0;
+  for (const query::Channel* channel : graph.UnexplainedInto(id))
+    most += channel->from == id ? channel->rate.range().high : 0;
+  return most;
+}
+
+// The round trips for each request, as far as the service's gains bound them. A gain counts the calls into a
+// callee by any path. Those of its lower end lie on one critical path, so they add up over the callees.
+Interval BoundsByGains(const Graph& graph, const Sum& sum,
+                       const absl::flat_hash_map<ServiceId, Arrivals>& arrivals, double most) {
+  if (sum.requests.per_s == 0) return {};
+  Interval trips = {0, most / sum.requests.range.low};
+  for (const Call& step : graph.StepsFrom(sum.id)) {
+    const auto found = arrivals.find(step.other);
+    if (found == arrivals.end() || step.depends == nullptr || step.depends->stale()) continue;
+    const Arrivals& into = found->second;
+    const double sure = step.depends->gain_low() - into.most_staying / sum.requests.per_s;
+    // The gain is an average, and the calls may have become fewer since.
+    trips.low += into.fewest_each * std::clamp(sure, 0.0, into.crossing / sum.requests.per_s);
+    // Its upper end counts the client's messages, and a TCP handshake is none.
+    if (step.depends->has_gain_high() && trips.bounded())
+      trips.high -= std::max(into.most_trips / sum.requests.range.low - 2 * step.depends->gain_high(), 0.0);
+  }
+  return trips;
 }
 
 }  // namespace
@@ -159,7 +213,8 @@ RoundTrips::RoundTrips(const Graph& graph, const pb::HealthCounts& usual) : grap
     const double turns = Answers(past) / past.requests();
     const bool overlap = past.waited_s() > kRarelyOverlapping * kWindowSeconds;
     counted_[{edge.caller(), edge.callee()}] = {overlap ? std::max(turns, 1.0) : turns,
-                                                past.openings() / past.requests()};
+                                                past.openings() / past.requests(),
+                                                std::max(past.replies() / past.requests() - turns, 0.0)};
   }
 }
 
@@ -171,16 +226,25 @@ Trips RoundTrips::OfCall(ServiceId from, const Call& call) const {
     // The map counts all of a client's messages, but doesn't tell which got answers or opened connections.
     const double messages = call.calls_range.bounded() ? call.calls_range.high : calls;
     const bool has_logins = messages > 2 * calls;
-    return {has_logins ? messages : calls,
-            {call.calls_range.low, call.calls_range.high + RateOf(call).high},
-            guessed};
+    return {.estimate = has_logins ? messages : calls,
+            .range = {0, call.calls_range.high + RateOf(call).high},
+            .guessed = guessed};
   }
   const Counted& each = found->second;
-  const double trips = each.turns + each.openings;
-  // Requests that share a turn now may each have their own once they are slower.
-  const Interval range = {(1 - kErrorOfCounts) * trips,
-                          (1 + kErrorOfCounts) * (std::max(each.turns, 1.0) + each.openings)};
-  return {calls * trips, RateOf(call) * range, guessed};
+  // Requests that share a turn now may each have their own once they are slower. And with Nagle's algorithm,
+  // each piece of a request or a reply waits until the one before it is acknowledged.
+  const double most_calls = (1 + kErrorOfCounts) * RateOf(call).high;
+  const auto of_calls = [&](double part) { return part > 0 ? most_calls * part : 0; };
+  const double most = std::max(of_calls(std::max(each.turns, 1.0)), call.calls_range.high) +
+                      of_calls(each.openings + each.further_replies);
+  return {.estimate = calls * (each.turns + each.openings), .range = {0, most}, .guessed = guessed};
+}
+
+// Unless each call opens a connection, the handshakes and logins may be made in the background.
+double RoundTrips::FewestOfCall(ServiceId from, ServiceId to) const {
+  const auto found = counted_.find(std::pair(from, to));
+  if (found == counted_.end() || found->second.openings < 1 - kErrorOfCounts) return 1;
+  return std::max((1 - kErrorOfCounts) * (found->second.turns + found->second.openings), 1.0);
 }
 
 double RoundTrips::Awaited(ServiceId from, const Call& call) const {
@@ -199,6 +263,7 @@ std::vector<Trips> RoundTrips::Across(const query::ServiceSet& moved, double add
   }
   double most = 0;
   double all = 0;
+  absl::flat_hash_map<ServiceId, Arrivals> arrivals;
   for (Sum& sum : sums) {
     for (const Call& call : graph_.Callees(sum.id)) {
       const bool crosses = moved[sum.id] != moved[call.other];
@@ -206,23 +271,23 @@ std::vector<Trips> RoundTrips::Across(const query::ServiceSet& moved, double add
       const Trips trips = OfCall(sum.id, call);
       const double calls = Middle(RateOf(call));
       const double turns = sum.requests.per_s > 0 ? std::min(trips.estimate, calls) / sum.requests.per_s : 0;
-      const Interval even =
-          Min(RateOf(call) / Interval::Exactly(requests_per_s[call.other]), Interval::Exactly(1));
-      const double awaited = AwaitedShare(call, turns);
       sum.terms.push_back({.callee = call.other,
                            .crossing = crosses ? trips : Trips{.guessed = trips.guessed},
                            .calls_per_s = calls,
-                           .share = {std::max(even.low / kUnevenness, 1 - kUnevenness * (1 - even.low)),
-                                     std::min(kUnevenness * even.high, 1.0)},
-                           .awaited = awaited,
-                           .surely_awaited = !call.waits()     ? 0
-                                             : call.measured() ? awaited
-                                                               : kLeastTracedShare,
-                           .in_line = IsInLine(call, turns)});
-      most += sum.terms.back().crossing.range.high;
-      all += sum.terms.back().crossing.estimate;
+                           .awaited = AwaitedShare(call, turns),
+                           .first = FirstShare(call, turns),
+                           .has_gain = call.depends != nullptr && call.depends->has_gain(),
+                           .queues = call.depends != nullptr && call.depends->has_why_no_gain()});
+      if (!crosses) continue;
+      most += trips.range.high;
+      all += trips.estimate;
+      Arrivals& into = arrivals[call.other];
+      into.crossing += RateOf(call).low;
+      into.most_trips += trips.range.high;
+      into.fewest_each = std::min(into.fewest_each, FewestOfCall(sum.id, call.other));
     }
   }
+  for (auto& [id, into] : arrivals) into.most_staying = MostStaying(graph_, moved, id);
 
   // Upper ends come down from above, so they hold after any pass.
   std::vector<Trips> trips(graph_.size());
@@ -231,21 +296,23 @@ std::vector<Trips> RoundTrips::Across(const query::ServiceSet& moved, double add
   for (int pass = 0; pass < kMostPasses && std::exchange(moving, false); ++pass) {
     RequestScope::Check();
     for (const Sum& sum : sums) {
-      Trips now = Total(sum, trips, requests_per_s, most);
-      now.range.low = std::min(now.range.low, now.range.high);
-      now.estimate = std::min(now.estimate, now.range.high);
+      const Trips now = Total(sum, trips, requests_per_s, most);
       const Trips before = std::exchange(trips[sum.id], now);
-      moving |= Moved(before.estimate, now.estimate) || Moved(before.range.high, now.range.high);
+      moving |= Moved(before.estimate, now.estimate) || Moved(before.range.high, now.range.high) ||
+                before.queues != now.queues;
     }
   }
   // As if one worker sat through all of the round trips, by the formula for an M/D/1 queue.
   const double busy = std::min(all * added_s, kBusiestWorker);
-  const Interval queued = {1, 1 + busy / (2 * (1 - busy))};
+  const double queued = 1 + busy / (2 * (1 - busy));
   for (const Sum& sum : sums) {
     Trips& each = trips[sum.id];
     each.guessed |= sum.requests.per_s == 0;
-    each.estimate = sum.requests.per_s > 0 ? each.estimate / sum.requests.per_s : 0;
-    each.range = each.range * queued / sum.requests.range;
+    for (double* figure : {&each.estimate, &each.abreast})
+      *figure = sum.requests.per_s > 0 ? *figure / sum.requests.per_s : 0;
+    const Interval by_gains = BoundsByGains(graph_, sum, arrivals, most);
+    const double high = queued * std::min((each.range / sum.requests.range).high, by_gains.high);
+    each.range = {by_gains.low, each.queues ? Interval::kEndless : std::max(high, by_gains.low)};
   }
   return trips;
 }

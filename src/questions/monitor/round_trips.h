@@ -5,9 +5,13 @@
 // all that its callees' requests wait for.
 //
 // The estimate takes a service to treat all of its callers alike, and every call to be waited for unless the
-// map shows otherwise. The range allows for the errors of the rates, for waits that are not shown, for calls
-// that run side by side, for one caller's requests to cost up to three times or a third of the average, and
-// for a short queue. Nothing here knows a pool's size, so one that fills up can cost far more.
+// map shows otherwise. Only a gain shows how many of a request's calls run one after another, so without one
+// there are two estimates.
+//
+// The range assumes neither. Its lower end has only the calls that the service's own `depends` edges show to
+// pass a delay on. Its upper end takes every round trip below the service to be for its requests, unless such
+// an edge rules that out, and allows for a short queue. Nothing here knows a pool's size, so one that fills
+// up can cost far more.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,9 +24,11 @@
 namespace ripplemap::monitor {
 
 struct Trips {
-  double estimate = 0;
+  double estimate = 0;  // if the calls that have no gain run one after another
+  double abreast = 0;   // and if they run side by side
   Interval range = Interval::Exactly(0);
   bool guessed = false;  // the estimate lacks some calls, whose rate is unknown
+  bool queues = false;   // requests on the way already wait for each other, so there is no upper end
 };
 
 // The graph must outlive it.
@@ -45,7 +51,11 @@ class RoundTrips {
   struct Counted {
     double turns = 1;  // in which the client waits for the server
     double openings = 0;
+    double further_replies = 0;  // the server's messages that end no wait
   };
+
+  // The round trips that each of the step's calls surely has.
+  double FewestOfCall(ServiceId from, ServiceId to) const;
 
   const query::Graph& graph_;
   absl::flat_hash_map<std::pair<ServiceId, ServiceId>, Counted> counted_;

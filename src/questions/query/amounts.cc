@@ -56,6 +56,7 @@ struct Term {
   ServiceId other;
   bool leap;
   bool waits;         // by proofs, or else by traces if the sum is of a traced service
+  bool has_gain;      // or else its calls may run beside each other, and beside the others
   bool onward;        // the other's own amount counts
   bool onward_waits;  // and the other waits in the same sense
   double lost;        // the other's share as an origin
@@ -68,13 +69,17 @@ struct Term {
 // Adds up one service's paths.
 class Paths {
  public:
-  explicit Paths(const Estimate& direct) : total_(direct) {}
+  explicit Paths(const Estimate& direct) : total_(direct), heaviest_(direct.abreast()) {}
 
   // A leap passes over calls that may be terms too, so it only sets a floor.
   void Add(const Term& term, const Estimate& onward) {
     const Interval lost = Interval::Exactly(term.lost);
     const Interval hit = Either(onward.share, lost);
     const Interval gain = term.step.gain * (onward.gain + lost);
+    const double calls =
+        term.has_gain ? term.step.gain.low : std::min(term.step.gain.low, term.step.share.low);
+    const double abreast = calls * (onward.abreast() + term.lost);
+    heaviest_ = std::max(heaviest_, abreast);
     if (term.leap) {
       floor_.share = Max(floor_.share, term.step.share * hit);
       floor_.gain = Max(floor_.gain, gain);
@@ -82,6 +87,7 @@ class Paths {
     }
     total_.share = Either(total_.share, term.step.share * hit);
     total_.gain += gain;
+    in_line_ += term.has_gain ? abreast : 0;
     total_.calls_per_s += term.step.calls_per_s * hit;
   }
 
@@ -89,12 +95,15 @@ class Paths {
   Estimate Total(Interval measured, bool whole) const {
     Interval gain = whole ? measured : Max(Max(total_.gain, floor_.gain), measured);
     if (!whole && gain.high > kHighestGain) gain = {.low = std::min(gain.low, kHighestGain)};
-    return {Max(total_.share, floor_.share), gain, total_.calls_per_s};
+    return {Max(total_.share, floor_.share), gain, total_.calls_per_s,
+            std::max({in_line_, heaviest_, measured.low})};
   }
 
  private:
   Estimate total_;
   Estimate floor_;
+  double heaviest_;     // of the paths, each with its calls side by side
+  double in_line_ = 0;  // the sum of those whose first step has a gain
 };
 
 struct Sum {
@@ -172,6 +181,8 @@ class Equations {
           {.other = step.other,
            .leap = passes_over,
            .waits = step.waits() || (step.traced && weakest == Basis::kTraced),
+           .has_gain =
+               step.depends != nullptr && (step.depends->gain() > 0 || step.depends->has_why_no_gain()),
            .onward = onward,
            .onward_waits = onward && spread_.BasisOf(step.other) <= weakest,
            .lost = lost,
@@ -259,7 +270,7 @@ class Equations {
 
 Estimate Estimate::OfCalls(Interval calls_per_s, Interval requests_per_s) {
   const Interval gain = calls_per_s / requests_per_s;
-  return {Min(gain, kAll), gain, calls_per_s};
+  return {Min(gain, kAll), gain, calls_per_s, 1};
 }
 
 Interval Amount::EstimatedPerSecond(const Graph& graph, ServiceId subject) const {
@@ -285,7 +296,8 @@ void Amount::Describe(const Graph& graph, ServiceId subject, pb::BlastRadius::Hi
   const bool measured = share.low > 0 && as_measured.narrow();
   const Interval estimated =
       measured ? Interval::Exactly(as_measured.NearestTo(estimate.share.low)) : estimate.share;
-  if (const auto point = estimate.gain.point()) hit.set_estimated_gain(Within(gain, *point));
+  if (const auto point = estimate.gain.point(); point && !OrderMatters(estimate.gain.low, estimate.abreast()))
+    hit.set_estimated_gain(Within(gain, *point));
   if (const auto point = estimated.point()) hit.set_estimated_share(Within(share, *point));
   if (const auto point = PerSecond(graph, subject, estimated, estimate.calls_per_s).point())
     hit.set_estimated_per_s(Within(per_s, *point));

@@ -18,10 +18,17 @@ struct Estimate {
   Interval share = Interval::Exactly(0);  // of the requests
   Interval gain = Interval::Exactly(0);
   Interval calls_per_s = Interval::Exactly(0);  // of its own calls, those that lead to an origin
+  double most_abreast = Interval::kEndless;
 
+  // The gain's lower end if the calls that have no measured gain run side by side.
+  double abreast() const { return std::min(gain.low, most_abreast); }
   // Of calls that lead straight there.
   static Estimate OfCalls(Interval calls_per_s, Interval requests_per_s);
 };
+
+// Only a measured gain shows how many of a request's calls run one after another. No one estimate is given
+// where the others could halve it by running side by side.
+inline bool OrderMatters(double in_line, double abreast) { return in_line > 2 * abreast; }
 
 // Over all paths that may wait, and the calls in doubt.
 struct Bounds {

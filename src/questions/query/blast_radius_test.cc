@@ -332,6 +332,35 @@ TEST(BlastRadius, ASlowdownGrowsWithTheCallsThatAreWaitedFor) {
   for (const char* text : {"50", "-1ms", "0", "inf", "soon"}) EXPECT_THROW(ParseDelayMs(text), Error) << text;
 }
 
+TEST(BlastRadius, CallsThatMayRunSideBySideGiveNoEstimateOfASlowdown) {
+  pb::Map map;
+  AddWait(map, "web", "db", 6);
+  map.mutable_requests_per_s()->insert({{"web", 100}, {"db", 600}});
+  const auto hit = [&map] {
+    return FindBlastRadius(GraphOf(map), {.names = {"db"}, .slow_ms = 50}).affected(0);
+  };
+  EXPECT_FALSE(hit().has_slower_ms());
+  EXPECT_EQ(hit().words().slower(), "up to 300 ms");
+  AddEdge(map, "web", "db", "depends").set_gain(1);
+  EXPECT_EQ(hit().slower_ms(), 50);
+}
+
+TEST(BlastRadius, PathsThatMayRunSideBySideGiveNoEstimateOfASlowdown) {
+  pb::Map map;
+  for (const char* part : {"a", "b", "c"}) {
+    AddWait(map, "web", part, 1);
+    AddWait(map, part, "db", 1);
+    (*map.mutable_requests_per_s())[part] = 100;
+  }
+  map.mutable_requests_per_s()->insert({{"web", 100}, {"db", 300}});
+  const auto hit = [](const pb::Map& of) {
+    const pb::BlastRadius answer = FindBlastRadius(GraphOf(of), {.names = {"db"}, .slow_ms = 50});
+    return *std::ranges::find(answer.affected(), "web", &pb::BlastRadius::Hit::service);
+  };
+  EXPECT_FALSE(hit(map).has_slower_ms());
+  EXPECT_EQ(hit(WithGains(map)).slower_ms(), 150);
+}
+
 TEST(BlastRadius, IdleTrafficThatAKnownCallerAccountsForMakesNoSuspects) {
   pb::Map map;
   AddEdge(map, "orders", "db");
