@@ -82,6 +82,7 @@ TEST_F(MoveTest, CallsCountWhicheverWayTheyCrossAndNotAmongThoseThatMove) {
 
 TEST_F(MoveTest, ANewConnectionPaysForItsHandshakeAndItsLogin) {
   Call("api", "db", 50);
+  Depend("web", "db", 0.5);
   Count(1, 3, 4, 1);
   const pb::Move::Loss loss = Loss({"db"});
   EXPECT_DOUBLE_EQ(loss.ms(), 25);
