@@ -248,6 +248,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A host's address with its subnet's length admitted the subnet](bugs/allow-list-widens-address.md)
 - [Under Istio's ambient mode, every call was ztunnel's](bugs/ambient-mesh-calls-were-ztunnels.md)
 - [An exception in a background task ended its process, or was only logged](bugs/an-exception-in-a-task-ends-the-process.md)
+- [Four answers said more than they knew](bugs/answers-said-more-than-they-knew.md)
 - [`init` never renewed the authorities](bugs/authority-never-renewed.md)
 - [The export for Backstage told of no gap](bugs/backstage-export-hides-gaps.md)
 - [The Backstage export gave services the wrong owners](bugs/backstage-owner-mangled.md)
@@ -267,6 +268,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One controller's fast clock dated a catalog in the future](bugs/catalog-dated-by-one-clock.md)
 - [Some catalog input was silently widened, dropped or drafted](bugs/catalog-input-was-silently-changed.md)
 - [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
+- [`cause` chose between suspects that its evidence couldn't tell apart](bugs/cause-chose-between-equal-suspects.md)
 - [`cause` named healthy services](bugs/cause-named-healthy-services.md)
 - [A census listed a socket pair that it caught half made](bugs/census-catches-a-pair-half-made.md)
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)

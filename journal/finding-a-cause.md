@@ -45,7 +45,7 @@ A frozen consumer, a dead entry point and a dead server on a Unix socket make no
 Both were of the first build. What they showed:
 
 - **Lag at Redis blamed a Node client.** Its requests overlap on one connection, so they shared waits, and 103 ms counted as 41 ms for half as many. The added waiting is now reckoned for each request.
-- **A frozen NATS is blamed on its consumer.** Publishers get no answers anyway, and a window doesn't say whether the consumer's connection is still open. That is not mended. The answer adds that the consumer gets no work from the queue.
+- **A frozen NATS is blamed on its consumer.** Publishers get no answers anyway, and a window doesn't say whether the consumer's connection is still open. [Both are now named](bugs/cause-chose-between-equal-suspects.md).
 - **A failure outlived its incident** on edges that call rarely, by up to ten minutes. Silence now prolongs a failure only on a steady edge, and only while the server answers nobody else.
 
 ## The bank

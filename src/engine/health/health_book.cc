@@ -6,6 +6,7 @@
 #include "engine/health/call_counts.h"
 #include "engine/health/change.h"
 #include "engine/health/health_meter.h"
+#include "engine/pairing/pairing.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
@@ -70,6 +71,12 @@ void RankEdges(const pb::HealthRequest& request, pb::HealthCounts& counts) {
 
 bool HealthBook::IsCurrent(const Host& host) const {
   return host.report != 0 && std::abs(now_ - host.heard) <= kLongestSilence;
+}
+
+bool HealthBook::HasPaused(HostId host) const {
+  const auto found = pulses_.find(host);
+  return found != pulses_.end() && found->second.steady && found->second.heard != 0 &&
+         now_ - found->second.heard > kHealthPeriod;
 }
 
 bool HealthBook::IsListed(HostId host) const {
@@ -170,6 +177,7 @@ void HealthBook::Forget(const Block& block) {
     });
   }
   absl::erase_if(hosts_, [&](const auto& entry) { return entry.second.heard < start; });
+  absl::erase_if(pulses_, [&](const auto& entry) { return entry.second.heard < start; });
   absl::erase_if(edges_, [](const auto& entry) {
     const pb::CallCounts& day = entry.second.day.counts;
     return day.requests() + day.refusals() == 0 && entry.second.callers.empty();
@@ -256,6 +264,12 @@ void HealthBook::Add(HostId id, const pb::HealthPeriod& period, Micros heard) {
 void HealthBook::Add(HostId id, const pb::Window& window, Micros heard) {
   const absl::MutexLock lock(&mutex_);
   changes_.Add(id, window, heard);
+  pulses_[id].heard = heard;
+}
+
+void HealthBook::SetSensor(HostId id, Sensor sensor) {
+  const absl::MutexLock lock(&mutex_);
+  pulses_[id].steady = ShowsAnswers(sensor);
 }
 
 pb::HealthCounts HealthBook::Read(const pb::HealthRequest& request) const {
@@ -294,7 +308,7 @@ void HealthBook::ReadCounts(const pb::HealthRequest& request, pb::HealthCounts& 
     const Cover cover = CoverOf(pair, edge);
     std::set<HostId> silent(cover.silent.begin(), cover.silent.end());
     for (const HostId id : cover.current) {
-      if (hosts_.at(id).periods.contains(cover.until)) {
+      if (hosts_.at(id).periods.contains(cover.until) && !HasPaused(id)) {
         wanted[{id, cover.until}][pair] = &out;
       } else if (silent.size() < kMostSilentHosts) {
         silent.insert(id);

@@ -13,6 +13,7 @@
 
 #include "engine/catalog/catalog.h"
 #include "engine/health/change_book.h"
+#include "engine/span/message.h"
 #include "plumbing/base/time.h"
 #include "proto/health.pb.h"
 
@@ -40,6 +41,9 @@ class HealthBook {
   // it.
   void Add(HostId id, const pb::HealthPeriod& period, Micros heard);
   void Add(HostId id, const pb::Window& window, Micros heard);
+  // An agent's windows come without a pause, so its rates end soon after they do. An exporter's come in
+  // bursts.
+  void SetSensor(HostId id, Sensor sensor);
   pb::HealthCounts Read(const pb::HealthRequest& request) const;
 
   // The day's sums, and each edge's past.
@@ -77,6 +81,10 @@ class HealthBook {
     uint64_t blind = 0;                     // and of its last that misses timeouts
     std::map<Micros, std::string> periods;  // by their ends: the last few that were mostly counted
   };
+  struct Pulse {
+    bool steady = false;  // its windows don't come in bursts
+    Micros heard = 0;     // its last window
+  };
   // How far all of an edge's hosts have reported.
   struct Cover {
     std::vector<HostId> silent;
@@ -88,6 +96,7 @@ class HealthBook {
   };
 
   bool IsCurrent(const Host& host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasPaused(HostId host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsListed(HostId host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Cover CoverOf(Pair pair, const Edge& edge) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Settle(Pair pair, Edge& edge) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -106,6 +115,7 @@ class HealthBook {
   ChangeBook changes_ ABSL_GUARDED_BY(mutex_);
   std::map<Micros, Block> blocks_ ABSL_GUARDED_BY(mutex_);  // by start
   absl::flat_hash_map<HostId, Host> hosts_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<HostId, Pulse> pulses_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const Catalog> catalog_ ABSL_GUARDED_BY(mutex_);
   uint64_t reports_ ABSL_GUARDED_BY(mutex_) = 0;
   Micros saved_at_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -401,6 +401,25 @@ TEST_F(HealthBookTest, ARateIsUnknownAtFirstAndWhileAHostIsSilent) {
   EXPECT_EQ(Read(book_).edges(0).now().requests(), 10 * kSecondsInDay);
 }
 
+TEST_F(HealthBookTest, ARateEndsSoonAfterAnAgentsRecordsButOutlastsAnExportersPause) {
+  for (const Sensor sensor : {Sensor::kOwners, Sensor::kConnections}) {
+    Pass(kMinute, 10);
+    pb::Window window;
+    window.set_until_us(now_);
+    for (const HostId host : {0, 1}) {
+      book_.SetSensor(host, sensor);
+      book_.Add(host, window, now_);
+    }
+    now_ += kHealthPeriod;
+    Advance(book_);
+    EXPECT_TRUE(Read(book_).edges(0).has_now());
+    now_ += kSpanLength;
+    Advance(book_);
+    EXPECT_EQ(Read(book_).edges(0).has_now(), sensor == Sensor::kConnections);
+    EXPECT_EQ(Read(book_).edges(0).silent_hosts().empty(), sensor == Sensor::kConnections);
+  }
+}
+
 TEST_F(HealthBookTest, AnAdoptedCallerMayRunOnAtASilentHostUntilThatIsGone) {
   pb::Catalog data = CatalogWith("'a'")->data();
   for (const int caller : {2, 3}) {

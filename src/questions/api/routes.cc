@@ -56,6 +56,15 @@ std::optional<std::string> TextIfAny(const Arguments& in, const std::string& nam
   return in.Has(name) ? std::optional(in.Text(name)) : std::nullopt;
 }
 
+// False for a map that is not the current one, and if the settings are in doubt.
+bool IsPaused(Control& control, const Arguments& in) {
+  try {
+    return in.Number("version", kNewestVersion) == kNewestVersion && control.GetSettings().policy().paused();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 Reply Json(const google::protobuf::Message& message) { return {ToJson(message)}; }
 
 void CutUnknowns(const Arguments& in, auto& answer) {
@@ -214,7 +223,8 @@ class RouteTable {
         {Required("from", "The caller."), Required("to", "The callee."), kFormat}, pb::Why::descriptor(),
         [&control = control_](const Arguments& in, const Graph& graph) {
           return JsonOrCsv(in, query::ExplainPair(graph, in.Text("from"), in.Text("to"),
-                                                  control.GetHistory(in.Text("from"), in.Text("to"))));
+                                                  control.GetHistory(in.Text("from"), in.Text("to")),
+                                                  IsPaused(control, in)));
         });
     Ask("diff", "What changed from another version to this one.",
         {Required(
@@ -232,8 +242,9 @@ class RouteTable {
               in, query::FindDiff(*before, graph, in.Number("limit", kDefaultRows), in.Text("change")));
         });
     Ask("coverage", "How much is proved, what is not, and what more time won't prove.", {kRows, kFormat},
-        pb::Coverage::descriptor(), [](const Arguments& in, const Graph& graph) {
-          return JsonOrCsv(in, query::FindCoverage(graph, in.Number("limit", kDefaultRows)));
+        pb::Coverage::descriptor(), [&control = control_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(
+              in, query::FindCoverage(graph, in.Number("limit", kDefaultRows), IsPaused(control, in)));
         });
   }
 

@@ -41,6 +41,11 @@ class PausableMaps : public query::SavedMaps {
     return Settings();
   }
   pb::ClusterStatus GetStatus() override { return status ? *status : SavedMaps::GetStatus(); }
+  pb::Settings GetSettings() override {
+    pb::Settings settings = Settings();
+    settings.mutable_policy()->set_paused(paused);
+    return settings;
+  }
   void Set(bool pause) {
     paused = pause;
     ++revision_;
@@ -198,6 +203,13 @@ TEST_F(ServerTest, APauseAfterAResumeNeedsNoRevision) {
   client_.set_follow_location(true);
   EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
   EXPECT_TRUE(control_.paused);
+}
+
+TEST_F(ServerTest, NoPairIsBeingTestedDuringAPause) {
+  const auto is_testing = testing::HasSubstr("Being tested");
+  EXPECT_THAT(Ask("/api/v1/coverage").body, is_testing);
+  control_.Set(true);
+  EXPECT_THAT(Ask("/api/v1/coverage").body, testing::Not(is_testing));
 }
 
 TEST_F(ServerTest, AnswersInEachFormat) {

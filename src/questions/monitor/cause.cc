@@ -1,5 +1,7 @@
 #include "questions/monitor/cause.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_join.h>
 #include <google/protobuf/util/time_util.h>
 
@@ -24,7 +26,8 @@ using query::Graph;
 
 constexpr size_t kNamesShown = 5;
 constexpr int kMostPathsSought = 10;
-constexpr float kPushesForEach = 5;  // of a subscriber's own messages
+constexpr size_t kMostWeighed = 100;  // culprits
+constexpr int kMostUnixSteps = 3;
 
 std::string FirstOf(const std::vector<std::string>& names) {
   return query::FirstOf(names, names.size(), kNamesShown);
@@ -113,27 +116,149 @@ std::string WhatAils(const Culprit& culprit) {
   }
 }
 
+// Whether the server usually feeds the client with work, and has stopped.
+bool GivesNoWork(const Graph& graph, const ChangedEdge& edge) {
+  const pb::Change& change = edge.change();
+  return IsFedByServer(graph, edge) && change.has_now() &&
+         change.now().replies() < change.usual().replies() / 2;
+}
+
+// Adds the services that the records can't tell from a culprit. A frozen broker and its frozen consumer both
+// just fall silent, and calls over Unix sockets are not timed.
+class Rivals {
+ public:
+  Rivals(Control& control, const Graph& graph) : control_(control), graph_(graph) {}
+
+  std::vector<Culprit> AddTo(std::vector<Culprit> culprits) {
+    std::vector<ServiceId> suspects;
+    for (size_t i = 0; i < std::min(culprits.size(), kMostWeighed); ++i)
+      suspects.push_back(culprits[i].service);
+    for (int step = 0; step < kMostUnixSteps; ++step) suspects = Fetch(suspects);
+    std::vector<Culprit> all;
+    for (const Culprit& culprit : culprits) named_.insert(culprit.service);
+    for (Culprit& culprit : culprits) {
+      if (culprit.kind == pb::Change::STOPPED) {
+        AddBrokers(std::move(culprit), all);
+      } else {
+        AddUnixServers(std::move(culprit), all);
+      }
+    }
+    return all;
+  }
+
+ private:
+  struct Edges {
+    std::vector<ChangedEdge> out;
+    bool answers = false;  // some client as usual
+    int idle_clients = 0;
+  };
+
+  // Returns the servers that may be their rivals.
+  std::vector<ServiceId> Fetch(std::vector<ServiceId> ids) {
+    std::erase_if(ids, [this](ServiceId id) { return !edges_.try_emplace(id).second; });
+    const absl::flat_hash_set<ServiceId> asked(ids.begin(), ids.end());
+    const pb::HealthCounts around = EdgesAround(control_, graph_, ids);
+    std::vector<ServiceId> servers;
+    for (const ChangedEdge& edge : around.edges()) {
+      const pb::Change& change = edge.change();
+      if (edge.caller() == edge.callee()) continue;
+      if (asked.contains(edge.callee())) {
+        edges_[edge.callee()].answers |= change.now().replies() > change.usual().replies() / 2;
+        edges_[edge.callee()].idle_clients += GivesNoWork(graph_, edge) ? 1 : 0;
+      }
+      if (!asked.contains(edge.caller()) || !(change.unix_socket() || GivesNoWork(graph_, edge))) continue;
+      edges_[edge.caller()].out.push_back(edge);
+      servers.push_back(edge.callee());
+    }
+    return servers;
+  }
+
+  const Edges& EdgesOf(ServiceId id) const {
+    static const Edges kNone;
+    const auto found = edges_.find(id);
+    return found == edges_.end() ? kNone : found->second;
+  }
+
+  // The same evidence, blamed on a server of the culprit's.
+  static Culprit Below(const Culprit& culprit, ServiceId server) {
+    Culprit rival = culprit;
+    rival.service = server;
+    rival.evidence.resize(rival.own_evidence);
+    rival.affected.emplace(rival.affected.begin(), culprit.service, server);
+    return rival;
+  }
+
+  // `tied` has the culprit first, and `leader` is the place of the likeliest.
+  void AddTied(std::vector<Culprit> tied, size_t leader, std::string_view why, std::vector<Culprit>& all) {
+    const ServiceId shown = tied.front().service;
+    std::vector<std::string> servers;
+    for (const Culprit& rival : std::span(tied).subspan(1)) servers.push_back(graph_.name(rival.service));
+    const auto since = google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(
+        tied.front().evidence.front()->change().since_us());
+    const std::string doubt =
+        fmt::format("It shows at {}: {} since about {}. {}.", graph_.name(shown), WhatAils(tied.front()),
+                    query::TimeText(since), fmt::format(fmt::runtime(why), FirstOf(servers)));
+    std::swap(tied.front(), tied[leader]);
+    for (Culprit& one : tied) {
+      for (const Culprit& other : tied) {
+        if (other.service != one.service) one.rivals.push_back(other.service);
+      }
+      if (!one.rivals.empty()) one.doubt = doubt;
+      if (one.service == shown || named_.insert(one.service).second) all.push_back(one);
+    }
+  }
+
+  // A broker is the likelier if several of its clients have fallen idle, or if one still waits for its word.
+  void AddBrokers(Culprit culprit, std::vector<Culprit>& all) {
+    std::vector<Culprit> tied = {std::move(culprit)};
+    size_t leader = 0;
+    for (const ChangedEdge& edge : EdgesOf(tied[0].service).out) {
+      const Edges& broker = EdgesOf(edge.callee());
+      if (!tied[0].affected.empty() || !GivesNoWork(graph_, edge) || broker.answers) continue;
+      if (broker.idle_clients > 1 || Waiting(edge.change().now()) > 0) leader = tied.size();
+      tied.push_back(Below(tied[0], edge.callee()));
+    }
+    AddTied(std::move(tied), leader, "It gets no work from {}, and either may have stopped", all);
+  }
+
+  void AddUnixServers(Culprit culprit, std::vector<Culprit>& all) {
+    std::vector<Culprit> tied = {std::move(culprit)};
+    for (size_t next = 0; next < tied.size() && tied[0].kind != pb::Change::REFUSED; ++next) {
+      for (const ChangedEdge& edge : EdgesOf(tied[next].service).out) {
+        const pb::Change& change = edge.change();
+        const query::Call* step = FindStep(graph_, edge.caller(), edge.callee());
+        if (change.unix_socket() && (IsSteady(change) || Messages(change.now()) > 0) &&
+            (step == nullptr || !step->no_delay) &&
+            std::ranges::count(tied, edge.callee(), &Culprit::service) == 0)
+          tied.push_back(Below(tied[next], edge.callee()));
+      }
+    }
+    AddTied(std::move(tied), 0, "The calls to {} go over Unix sockets, and are not timed", all);
+  }
+
+  Control& control_;
+  const Graph& graph_;
+  absl::flat_hash_map<ServiceId, Edges> edges_;
+  absl::flat_hash_set<ServiceId> named_;
+};
+
 // What the unchanged edges around the first culprit add, for or against.
 void Weigh(const Graph& graph, const Culprit& first, const pb::HealthCounts& around, pb::Causes& answer) {
   std::vector<std::string> served;
-  std::vector<std::string> untimed;
   std::vector<std::string> silent;
   for (const ChangedEdge& edge : around.edges()) {
     const pb::Change& change = edge.change();
-    const bool pushes =
-        change.usual().replies() > kPushesForEach * change.usual().requests() || IsLedByServer(graph, edge);
-    if (edge.caller() == first.service && pushes && change.now().replies() < change.usual().replies() / 2)
+    if (edge.caller() == first.service && GivesNoWork(graph, edge))
       silent.push_back(graph.name(edge.callee()));
-    if (edge.caller() == first.service && change.unix_socket()) untimed.push_back(graph.name(edge.callee()));
     if (edge.callee() == first.service && edge.caller() < kOutsideClients &&
         change.kind() == pb::Change::NONE &&
         Answers(change.now()) >= std::max(Answers(change.usual()) / 2, kWindowSeconds))
       served.push_back(graph.name(edge.caller()));
   }
   if (first.kind == pb::Change::STOPPED) {
-    if (silent.empty()) return;
+    if (silent.empty() || !first.rivals.empty()) return;
     return answer.add_summary(
-        fmt::format("It gets no work from {}, so the fault may lie there.", FirstOf(silent)));
+        fmt::format("It gets no work from {}, so a part of that may be at fault.", FirstOf(silent)));
   }
   if (!served.empty()) {
     answer.add_summary(
@@ -141,29 +266,36 @@ void Weigh(const Graph& graph, const Culprit& first, const pb::HealthCounts& aro
                     "paths may be at fault.",
                     FirstOf(served)));
   }
-  if (!untimed.empty() && first.kind != pb::Change::REFUSED) {
-    answer.add_summary(
-        fmt::format("Its calls to {} go over Unix sockets and are not timed, so the fault may lie there.",
-                    FirstOf(untimed)));
-  }
 }
 
 void Summarize(const Graph& graph, const std::vector<Culprit>& culprits, pb::Causes& answer) {
   const Culprit& first = culprits.front();
   pb::Causes::Cause one;
   Describe(graph, first, 1, one);
-  answer.add_summary(fmt::format("The likeliest cause is {}: {} since about {}.", one.service(),
-                                 WhatAils(first), query::TimeText(one.since())));
+  const auto is_rival = [&](ServiceId id) { return std::ranges::count(first.rivals, id) > 0; };
+  if (first.rivals.empty()) {
+    answer.add_summary(fmt::format("The likeliest cause is {}: {} since about {}.", one.service(),
+                                   WhatAils(first), query::TimeText(one.since())));
+  } else {
+    std::vector<std::string> tied = {one.service()};
+    for (const ServiceId id : first.rivals) tied.push_back(graph.name(id));
+    answer.add_summary(
+        fmt::format("The records can't tell whether the cause is {}.", absl::StrJoin(tied, " or ")));
+    answer.add_summary(first.doubt);
+  }
   std::vector<std::string> affected;
   for (const bool entry : {true, false}) {
     for (const auto& [id, next] : first.affected) {
-      if (graph.IsEntryPoint(id) == entry)
+      if (graph.IsEntryPoint(id) == entry && !is_rival(id))
         affected.push_back(graph.name(id) + (entry ? " (an entry point)" : ""));
     }
   }
   if (!affected.empty()) answer.add_summary(fmt::format("It affects {}.", FirstOf(affected)));
   std::vector<std::string> others;
-  for (size_t i = 1; i < culprits.size(); ++i) others.push_back(graph.name(culprits[i].service));
+  for (const Culprit& other : std::span(culprits).subspan(1)) {
+    if (!is_rival(other.service) && std::ranges::count(other.rivals, first.service) == 0)
+      others.push_back(graph.name(other.service));
+  }
   if (!others.empty())
     answer.add_summary(fmt::format("It does not account for the changes at {}.", FirstOf(others)));
 }
@@ -204,7 +336,7 @@ pb::Causes FindCauses(Control& control, const Graph& graph, const std::string& s
   pb::HealthCounts around = EdgesAround(control, graph, search.MayHaveStopped());
   const bool stops_unread = around.edge_count() > kMaxHealthEdges || around.shards_missing() > 0;
   if (stops_unread) around.Clear();
-  std::vector<Culprit> culprits = search.Find(around);
+  std::vector<Culprit> culprits = Rivals(control, graph).AddTo(search.Find(around));
   if (asked != kNoService) KeepThoseBelow(graph, asked, culprits);
 
   pb::Causes answer;

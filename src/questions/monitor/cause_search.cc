@@ -26,6 +26,7 @@ constexpr double kMostStopped = 0.1;  // of its usual calls
 constexpr int kMostUnchangedSteps = 2;
 constexpr size_t kMostSearched = 500;
 constexpr Micros kSameOnset = 3 * kWindow;
+constexpr float kPushesForEach = 5;  // of a subscriber's own messages
 
 struct LedByServers {
   explicit LedByServers(const query::Graph& graph) {
@@ -77,6 +78,11 @@ void SortByGravity(std::vector<const ChangedEdge*>& edges) {
                            [](const ChangedEdge* edge) { return GravityOf(edge->change()); });
 }
 
+// Whether it is the call of another that the server feeds, so that its stop starves nobody.
+bool IsConsumers(const query::Graph& graph, const ChangedEdge& edge) {
+  return edge.change().kind() == pb::Change::STOPPED && IsFedByServer(graph, edge);
+}
+
 struct Requests {
   double now = 0;
   double usual = 0;
@@ -93,6 +99,11 @@ const query::Call* FindStep(const query::Graph& graph, ServiceId from, ServiceId
 
 bool IsLedByServer(const query::Graph& graph, const ChangedEdge& edge) {
   return graph.Derived<LedByServers>().pairs.contains(std::pair(edge.caller(), edge.callee()));
+}
+
+bool IsFedByServer(const query::Graph& graph, const ChangedEdge& edge) {
+  const pb::Exchanges& usual = edge.change().usual();
+  return usual.replies() > kPushesForEach * usual.requests() || IsLedByServer(graph, edge);
 }
 
 CauseSearch::CauseSearch(const query::Graph& graph, const pb::HealthCounts& changed) : graph_(graph) {
@@ -267,7 +278,7 @@ void CauseSearch::AddStopped(ServiceId id, const Edges& edges, std::vector<Culpr
   const auto is_starved = [&](const ChangedEdge* edge) {
     const Node& server = NodeOf(edge->callee());
     const auto is_anothers = [&](const ChangedEdge* other) {
-      return other->caller() != id && !other->change().slight();
+      return other->caller() != id && !other->change().slight() && !IsConsumers(graph_, *other);
     };
     return std::ranges::any_of(server.stopped_into, is_anothers) ||
            std::ranges::any_of(server.into, is_anothers);

@@ -13,6 +13,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <string>
 #include <vector>
 
 #include "proto/health.pb.h"
@@ -31,6 +32,9 @@ struct Culprit {
   std::vector<std::pair<ServiceId, ServiceId>> affected;
   double weight = 0;
   bool is_silent = false;  // its hosts send no records, and what it calls has fallen idle
+  // The others whose fault would leave the same records, and a sentence on what those show.
+  std::vector<ServiceId> rivals;
+  std::string doubt;
 };
 
 // Null if the map has no such step.
@@ -39,6 +43,9 @@ const query::Call* FindStep(const query::Graph& graph, ServiceId from, ServiceId
 // Whether the client waits for its server's word and then acts, as a consumer does. Such a call looks slow or
 // unanswered whenever the server has less to say.
 bool IsLedByServer(const query::Graph& graph, const ChangedEdge& edge);
+
+// The same, or a subscriber's, which sends far fewer messages than it gets.
+bool IsFedByServer(const query::Graph& graph, const ChangedEdge& edge);
 
 // The arguments must outlive it and its results, and have only services that the graph can name.
 class CauseSearch {

@@ -33,11 +33,12 @@ void AddObstacles(const Graph& graph, pb::Coverage& coverage) {
 }
 
 // Get it by Graph::Derived(), since it takes a look at every pair.
+template <bool kPaused>
 struct PairCoverage {
   explicit PairCoverage(const Graph& graph) {
     const auto& states = graph.Derived<PairStates>();
     for (const auto& [from, to] : states.Joined()) {
-      pb::PairState state = states.Of(from, to);
+      pb::PairState state = states.Of(from, to, kPaused);
       ++(*all.mutable_pair_counts())[state.state()];
       if (state.state() == kBlocked) CountObstacle(state);
       if (state.state() == kBlocked || state.state() == kTesting) *all.add_open_pairs() = std::move(state);
@@ -63,8 +64,9 @@ struct PairCoverage {
   pb::Coverage all;  // with only its pairs
 };
 
-void AddPairs(const Graph& graph, size_t limit, pb::Coverage& coverage) {
-  const pb::Coverage& all = graph.Derived<PairCoverage>().all;
+void AddPairs(const Graph& graph, size_t limit, bool paused, pb::Coverage& coverage) {
+  const pb::Coverage& all =
+      paused ? graph.Derived<PairCoverage<true>>().all : graph.Derived<PairCoverage<false>>().all;
   *coverage.mutable_pair_counts() = all.pair_counts();
   *coverage.mutable_pair_obstacles() = all.pair_obstacles();
   const auto listed = static_cast<int>(std::min<size_t>(limit, all.open_pairs_size()));
@@ -73,7 +75,7 @@ void AddPairs(const Graph& graph, size_t limit, pb::Coverage& coverage) {
 
 }  // namespace
 
-pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
+pb::Coverage FindCoverage(const Graph& graph, size_t limit, bool paused) {
   pb::Coverage coverage;
   coverage.set_version(graph.map().version());
   coverage.set_services(graph.services().size());
@@ -85,7 +87,7 @@ pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
   coverage.set_stale(summary.stale_calls());
   if (summary.has_proved_share()) coverage.set_explained_share(summary.proved_share());
   AddObstacles(graph, coverage);
-  AddPairs(graph, limit, coverage);
+  AddPairs(graph, limit, paused, coverage);
 
   const auto is_gap = [](const Channel& channel) { return !channel.traffic->expected(); };
   pb::Unknowns unknowns = FindUnknowns(graph, {.unexplained = is_gap}, limit);

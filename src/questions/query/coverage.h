@@ -5,6 +5,6 @@
 namespace ripplemap::query {
 
 // How much is proved, what is not, and what more time can't prove. Each list has at most `limit` entries.
-pb::Coverage FindCoverage(const Graph& graph, size_t limit = kNoLimit);
+pb::Coverage FindCoverage(const Graph& graph, size_t limit = kNoLimit, bool paused = false);
 
 }  // namespace ripplemap::query

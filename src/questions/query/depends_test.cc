@@ -92,6 +92,19 @@ TEST(Depends, IsExplainedAndExportedWithItsInterval) {
   EXPECT_THAT(ToGraphMl(graph, std::vector<std::string>{"depends"}), HasSubstr(">1.25<"));
 }
 
+// As at a handler that pads its answers, whose calls are counted long before holds show that no delay passes.
+TEST(Depends, AGainThatIsNotShownIsMarkedAsAGuess) {
+  pb::Map map = ChainWithGain(1);
+  for (pb::Edge& edge : *map.mutable_edges()) edge.set_gain_low(0);
+  const Graph graph = GraphOf(map);
+  const pb::Why why = ExplainPair(graph, "web", "store", {});
+  EXPECT_THAT(why.verdict(), HasSubstr("adds ~1 (up to 1.3) ms"));
+  EXPECT_THAT(why.unknowns().notes(), testing::Contains(HasSubstr("pads its answers")));
+  const pb::BlastRadius answer = FindBlastRadius(graph, "store");
+  EXPECT_EQ(std::ranges::find(answer.affected(), "web", &pb::BlastRadius::Hit::service)->words().gain(),
+            "~1 (up to 1.3)");
+}
+
 TEST(Depends, HasChangedOnlyIfTheIntervalsPart) {
   const Graph before = GraphOf(ChainWithGain(1));
   EXPECT_EQ(FindDiff(before, GraphOf(ChainWithGain(1.4)), 10).change_count(), 0);

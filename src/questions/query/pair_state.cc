@@ -171,7 +171,7 @@ PairStates::Finding PairStates::Judge(const Path& path, const pb::OpenTest* test
   return {.obstacle = test == nullptr && are_all_proved ? Obstacle::kOtherRequests : met, .step = weakest};
 }
 
-pb::PairState PairStates::Of(ServiceId from, ServiceId to) const {
+pb::PairState PairStates::Of(ServiceId from, ServiceId to, bool paused) const {
   pb::PairState state;
   state.set_from(graph_.name(from));
   state.set_to(graph_.name(to));
@@ -204,8 +204,12 @@ pb::PairState PairStates::Of(ServiceId from, ServiceId to) const {
 
   const Finding finding = Judge(path, test);
   name_step(finding.step);
-  state.set_obstacle(std::string(NameOf(finding.obstacle)));
   const bool is_going = test != nullptr && test->has_seconds_left() && !finding.stops;
+  if (paused && (is_going || finding.obstacle == Obstacle::kNone)) {
+    state.set_obstacle(std::string(NameOf(Obstacle::kPaused)));
+    return worded(kBlocked);
+  }
+  state.set_obstacle(std::string(NameOf(finding.obstacle)));
   if (is_going || (test != nullptr && finding.step == StepFromTop(*test))) {
     state.set_holds(test->holds());
     state.set_statistic(test->statistic());

@@ -34,7 +34,8 @@ class PairStates {
 
   explicit PairStates(const Graph& graph);
 
-  pb::PairState Of(ServiceId from, ServiceId to) const;
+  // The map doesn't say whether experiments are paused.
+  pb::PairState Of(ServiceId from, ServiceId to, bool paused = false) const;
   // The pairs that a call, an edge or an open test joins, in rising order.
   std::vector<Pair> Joined() const;
 
@@ -65,8 +66,8 @@ class PairStates {
   absl::flat_hash_map<Pair, bool> only_unix_;  // of the seen calls
 };
 
-inline pb::PairState StateOf(const Graph& graph, ServiceId from, ServiceId to) {
-  return graph.Derived<PairStates>().Of(from, to);
+inline pb::PairState StateOf(const Graph& graph, ServiceId from, ServiceId to, bool paused = false) {
+  return graph.Derived<PairStates>().Of(from, to, paused);
 }
 
 }  // namespace ripplemap::query

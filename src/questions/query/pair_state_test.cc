@@ -5,6 +5,7 @@
 
 #include "questions/query/coverage.h"
 #include "questions/query/test_maps.h"
+#include "questions/query/why.h"
 
 namespace ripplemap::query {
 namespace {
@@ -93,6 +94,19 @@ TEST_F(States, AnExemptionBlocksEvenATestThatIsUnderWay) {
   AddTest("orders", "ledger").set_seconds_left(30);
   AddUntested("ledger", "exempt");
   EXPECT_EQ(State("orders", "ledger").summary(), "Blocked: ledger is untested, as of its own reason.");
+}
+
+TEST_F(States, NothingIsBeingTestedDuringAPause) {
+  AddTest("orders", "ledger").set_seconds_left(30);
+  const Graph graph = GraphOf(map_);
+  for (const char* from : {"web", "orders"}) {
+    EXPECT_EQ(ExplainPair(graph, from, "ledger", {}, /*paused=*/true).state().summary(),
+              "Blocked: experiments are paused.");
+  }
+  EXPECT_EQ(FindCoverage(graph, 10).pair_counts().at("testing"), 2);
+  const pb::Coverage paused = FindCoverage(graph, 10, /*paused=*/true);
+  EXPECT_FALSE(paused.pair_counts().contains("testing"));
+  EXPECT_EQ(paused.pair_obstacles(0).name(), "paused");
 }
 
 TEST_F(States, AUnixServerBlocksOnlyIfItMakesNoCall) {

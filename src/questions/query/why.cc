@@ -13,6 +13,7 @@
 #include "questions/query/spread.h"
 #include "questions/query/suspects.h"
 #include "questions/query/unknowns.h"
+#include "questions/query/words.h"
 
 namespace ripplemap::query {
 namespace {
@@ -145,14 +146,14 @@ std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
 }  // namespace
 
 pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::string& to,
-                    std::vector<pb::TestRecord> tests) {
+                    std::vector<pb::TestRecord> tests, bool paused) {
   const ServiceId a = graph.Require(from);
   const ServiceId b = graph.Require(to);
   pb::Why why;
   why.set_version(graph.map().version());
   why.set_from(from);
   why.set_to(to);
-  *why.mutable_state() = StateOf(graph, a, b);
+  *why.mutable_state() = StateOf(graph, a, b, paused);
   for (const Arc& arc : graph.Outgoing(a)) {
     if (arc.other == b) *why.add_edges() = *arc.edge;
   }
@@ -196,6 +197,11 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
   for (const pb::Edge& edge : why.edges()) {
     if (edge.has_why_no_gain())
       unknowns.add_notes(fmt::format("The gain has no estimate: {}.", edge.why_no_gain()));
+    if (edge.has_gain() && !IsGainShown(edge.gain(), edge.gain_low())) {
+      unknowns.add_notes(
+          "The gain is only a count of calls. Few of them are shown to pass a short delay on, and none does "
+          "if a handler pads its answers to a fixed time.");
+    }
     if (edge.has_gain_since())
       unknowns.add_notes(fmt::format("The gain is an average since {}.", TimeText(edge.gain_since())));
   }

@@ -25,6 +25,9 @@ std::string RoughBound(double value, bool upper) {
 std::optional<double> If(bool known, double value) { return known ? std::optional(value) : std::nullopt; }
 
 std::string GainText(const Hit& hit) {
+  if (hit.has_gain() && !IsGainShown(hit.gain(), hit.gain_low()))
+    return GuessedGainText(hit.gain(),
+                           {hit.gain_low(), hit.has_gain_high() ? hit.gain_high() : Interval::kEndless});
   if (hit.has_gain() && hit.has_gain_high())
     return fmt::format("{} ({} to {})", Rough(hit.gain()), Rough(hit.gain_low()), Rough(hit.gain_high()));
   if (hit.has_gain() && hit.gain_low() > 0)
@@ -72,6 +75,12 @@ std::string FigureText(std::optional<double> estimate, Interval range, std::stri
                            (range.low > 0 && estimate <= range.low);
   if (!estimate || adds_little) return bounds;
   return fmt::format("{}{}{}, {}", *estimate < 0.01 ? "" : "~", Rough(*estimate), unit,
+                     bounds == "?" ? kNoCeiling : bounds);
+}
+
+std::string GuessedGainText(double estimate, Interval range) {
+  const std::string bounds = RangeText(range);
+  return fmt::format("{}{} ({})", estimate < 0.01 ? "" : "~", Rough(estimate),
                      bounds == "?" ? kNoCeiling : bounds);
 }
 

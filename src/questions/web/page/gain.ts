@@ -2,8 +2,8 @@ import { Gain } from "./types";
 
 export const GAIN_MEANING = "The gain is the rise in mean latency for each millisecond of delay at the dependency.";
 
-/** With its interval. Empty if there is none. */
+/** With its interval, and marked as in words.h if that doesn't bear it out. Empty if there is none. */
 export function gainText({ gain, gain_low = 0, gain_high }: Gain): string {
   const interval = gain_high === undefined ? `at least ${gain_low.toFixed(2)}` : `${gain_low.toFixed(2)} to ${gain_high.toFixed(2)}`;
-  return gain === undefined ? "" : `${gain.toFixed(2)} (${interval})`;
+  return gain === undefined ? "" : `${gain_low < gain / 2 ? "~" : ""}${gain.toFixed(2)} (${interval})`;
 }

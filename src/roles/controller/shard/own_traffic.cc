@@ -6,6 +6,7 @@
 #include "plumbing/base/address.h"
 #include "plumbing/base/agent_port.h"
 #include "plumbing/base/endpoint.h"
+#include "roles/etcd/member/command.h"
 
 namespace ripplemap::controller {
 
@@ -25,7 +26,11 @@ OwnTraffic::OwnTraffic(const pb::Config& config) {
 }
 
 void OwnTraffic::RemoveFrom(pb::Map& map) const {
-  const auto own = [this](const pb::Unexplained& traffic) {
+  const auto is_etcds = [](const std::string& path) {
+    return path == kClientsSocket || path == kMembersSocket;
+  };
+  const auto own = [&](const pb::Unexplained& traffic) {
+    if (traffic.transport() == kUnix) return traffic.to().empty() && is_etcds(traffic.server_address());
     // Only the server's own host records a client outside the catalog.
     const bool scrape = !traffic.client_address().empty() && traffic.port() == kAgentMetricsPort;
     return traffic.to().empty() && !IsUdp(traffic.transport()) &&
@@ -34,6 +39,10 @@ void OwnTraffic::RemoveFrom(pb::Map& map) const {
   };
   auto& list = *map.mutable_unexplained();
   list.erase(std::remove_if(list.begin(), list.end(), own), list.end());
+  auto& servers = *map.mutable_unlisted_servers();
+  servers.erase(std::remove_if(servers.begin(), servers.end(),
+                               [&](const pb::UnlistedServer& server) { return is_etcds(server.path()); }),
+                servers.end());
 }
 
 std::vector<Destination> OwnTraffic::Sockets() const {

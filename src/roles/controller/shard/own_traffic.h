@@ -11,7 +11,8 @@
 
 namespace ripplemap::controller {
 
-// Knows connections to Ripplemap's own nodes, which no operator needs to explain.
+// Knows connections to Ripplemap's own nodes, and from their gates to etcd, which no operator needs to
+// explain.
 class OwnTraffic {
  public:
   OwnTraffic() = default;

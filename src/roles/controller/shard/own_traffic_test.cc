@@ -33,5 +33,19 @@ TEST(OwnTraffic, OnlyTcpToTheClustersOwnPortsIsLeftOut) {
               testing::ElementsAre(Destination{Address::FromV4(0x0a000009), 7420}));
 }
 
+TEST(OwnTraffic, TheSocketsBehindEtcdsGatesAreLeftOut) {
+  pb::Map map;
+  ASSERT_TRUE(TextFormat::ParseFromString(R"(
+      unexplained { host: "clients" server_address: "clients:0" transport: "unix" }
+      unexplained { host: "members" server_address: "members:0" transport: "unix" }
+      unexplained { host: "pooler" server_address: "/run/pooler" transport: "unix" }
+      unlisted_servers { path: "clients:0" }
+      unlisted_servers { path: "/run/pooler" })",
+                                          &map));
+  OwnTraffic().RemoveFrom(map);
+  EXPECT_THAT(map.unexplained(), testing::ElementsAre(testing::Property(&pb::Unexplained::host, "pooler")));
+  EXPECT_EQ(map.unlisted_servers_size(), 1);
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

@@ -114,6 +114,8 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
           throw Error("it is malformed");
         if (!mapper_->Absorb(report)) continue;
         const Micros heard = mapper_->LastHeard(report.host());
+        if (report.has_summary())
+          health_->SetSensor(report.host(), static_cast<Sensor>(report.summary().sensor()));
         if (report.has_health()) health_->Add(report.host(), report.health(), heard);
         if (report.has_window()) health_->Add(report.host(), report.window(), heard);
       } catch (const Error& error) {
