@@ -198,10 +198,46 @@ TEST_F(CauseTest, AWorkerThatStopsIsNamedUnlessItsQueueHasRunDry) {
   EXPECT_THAT(Named(), IsEmpty());
 }
 
-TEST_F(CauseTest, AStoppedWorkersSilentQueueIsMentioned) {
-  Edge("worker", "queue", kStopped).mutable_usual()->set_replies(100);
+TEST_F(CauseTest, AStoppedWorkerAndItsSilentQueueAreBothNamed) {
+  pb::Change& fetched = Edge("worker", "queue", kStopped);
+  fetched.mutable_usual()->set_replies(100);
   Edge("api", "queue");
-  EXPECT_THAT(Ask().summary(), ElementsAre(HasSubstr("is worker"), HasSubstr("no work from queue")));
+  EXPECT_THAT(Named(), ElementsAre("worker", "queue"));
+  EXPECT_THAT(Ask().summary(), ElementsAre(HasSubstr("can't tell whether the cause is worker or queue"),
+                                           HasSubstr("no work from queue")));
+  EXPECT_THAT(Ask("queue").summary(0), HasSubstr("worker"));
+  fetched.mutable_now()->add_waiting(1);
+  EXPECT_THAT(Named(), ElementsAre("queue", "worker")) << "the worker had the last word";
+}
+
+TEST_F(CauseTest, AQueueThatShowsLifeIsNotNamedWithItsStoppedWorker) {
+  pb::Change& fetched = Edge("worker", "queue", kStopped);
+  fetched.mutable_usual()->set_replies(100);
+  pb::Change& sent = Edge("api", "queue");
+  sent.mutable_now()->set_replies(100);
+  EXPECT_THAT(Named(), ElementsAre("worker"));
+  sent.mutable_now()->set_replies(0);
+  fetched.mutable_now()->set_replies(100);
+  EXPECT_THAT(Named(), ElementsAre("worker"));
+}
+
+TEST_F(CauseTest, AQueueComesFirstIfSeveralOfItsWorkersStop) {
+  Edge("worker", "queue", kStopped).mutable_usual()->set_replies(100);
+  Edge("batch", "queue", kStopped).mutable_usual()->set_replies(1000);
+  EXPECT_THAT(Named(), ElementsAre("queue", "worker", "batch"));
+}
+
+TEST_F(CauseTest, ASlowFrontIsNamedWithAllThatItCallsOverUnixSockets) {
+  Slow("", "web", 100);
+  Edge("web", "api").set_unix_socket(true);
+  pb::Change& deepest = Edge("api", "db");
+  Edge("api", "mail").set_unix_socket(true);
+  EXPECT_THAT(Named(), ElementsAre("web", "api"));
+  EXPECT_THAT(Named("api"), testing::Contains("api"));
+  EXPECT_THAT(Ask().summary(0), HasSubstr("can't tell whether the cause is web or api"));
+  deepest.set_unix_socket(true);
+  EXPECT_THAT(Named(), ElementsAre("web", "api", "db"));
+  EXPECT_THAT(Ask().causes(2).path(), ElementsAre("web", "api", "db"));
 }
 
 TEST_F(CauseTest, OfServicesThatStopOnlyTheTopIsNamed) {
