@@ -59,16 +59,20 @@ void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Micros r
 
 void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Micros retention,
                  Finding& finding) {
-  std::map<uint64_t, std::set<std::string>> holders;  // machines, by digest
+  struct Copy {
+    std::string machine;
+    Micros read_at = 0;
+  };
+  std::map<uint64_t, std::vector<Copy>> copies;  // by digest
   const Nodes nodes = NodesOf(events);
   const Micros message_retention = MessageRetentionOf(events);
   Micros read_at = 0;
   for (const Event& event : EventsOf(events, Event::kHolding)) {
     read_at = event.at();
     const std::string& collector = event.holding().collector();
-    for (const history::Batch& batch : event.holding().batches()) {
-      holders[batch.digest()].insert(nodes.contains(collector) ? nodes.at(collector).machine() : collector);
-    }
+    const std::string& machine = nodes.contains(collector) ? nodes.at(collector).machine() : collector;
+    for (const history::Batch& batch : event.holding().batches())
+      copies[batch.digest()].push_back({machine, read_at});
   }
   for (const auto& [batch, sent_at, acknowledged] : sent) {
     if (acknowledged == kNever) continue;
@@ -78,9 +82,16 @@ void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Micr
     }
     finding.counts["acknowledged records"] += batch.records();
     std::set<std::string> machines;
-    for (const uint64_t digest : FormsOf(batch, read_at, message_retention)) {
-      machines.insert(holders[digest].begin(), holders[digest].end());
-      if (digest != batch.digest()) finding.counts["thinned copies"] += holders[digest].size();
+    for (const uint64_t digest : std::set{batch.digest(), batch.rounded_digest()}) {
+      for (const Copy& copy : copies[digest]) {
+        if (digest != batch.digest()) ++finding.counts["thinned copies"];
+        if (FormsOf(batch, copy.read_at, message_retention).contains(digest)) {
+          machines.insert(copy.machine);
+        } else {
+          finding.Breach(copy.read_at, "{}: batch {} of span {} was thinned too soon on {}", batch.host(),
+                         batch.index(), batch.span(), copy.machine);
+        }
+      }
     }
     if (machines.size() >= kCopies) continue;
     finding.Breach(read_at, "{}: batch {} of span {}, acknowledged at {}, has {} copies in the end",

@@ -71,19 +71,20 @@ history::CompleteSpan Summarize(const ripplemap::PieceId& id, const Piece& piece
 }  // namespace
 
 void ReadHoldings(const Access& access, SpanId first, HistoryWriter& history) {
-  std::vector<history::Holding> holdings;
+  std::vector<Event> readings;  // each with its own time, by which its batches may have been thinned
   for (const auto& [site, collectors] : access.Collectors()) {
     for (const CollectorLink& collector : collectors) {
-      history::Holding& holding = holdings.emplace_back();
-      holding.set_collector(collector.name);
       for (SpanId span = first; span <= ripplemap::SpanOf(Now()); span += kSpansAtOnce) {
-        for (const Batch& batch : ReadSpans(collector, Witness::HostIn(site), span)) {
-          *holding.add_batches() = Describe(batch, false);
-        }
+        const std::vector<Batch> batches = ReadSpans(collector, Witness::HostIn(site), span);
+        Event& reading = readings.emplace_back();
+        reading.set_at(Now());
+        history::Holding& holding = *reading.mutable_holding();
+        holding.set_collector(collector.name);
+        for (const Batch& batch : batches) *holding.add_batches() = Describe(batch, false);
       }
     }
   }
-  for (const auto& holding : holdings) history.Add([&](Event& event) { *event.mutable_holding() = holding; });
+  for (const Event& reading : readings) history.Add([&](Event& event) { event = reading; });
 }
 
 std::vector<history::CompleteSpan> ReadCompleteSpans(const ripplemap::CollectorSet& site,
