@@ -8,34 +8,39 @@
 namespace ripplemesh {
 namespace {
 
-TEST(Faults, EveryPromiseHoldsInAShortSeededRun) {
+using Count = std::pair<Promise, std::string>;
+
+// Expects that every promise is kept, unless this machine stalled, and that none of the counts is zero.
+void ExpectKept(std::vector<std::string> options, const std::vector<Count>& counts) {
   const ripplemap::RunFolder out;
-  // It throws, quoting the verdict, unless the command exits with 0, or with 3 because this machine stalled.
+  // It throws, quoting the verdict and its summary last, unless the command exits with 0, or with 3 for
+  // stalls.
   const std::string program = BIN_DIR "/ripplemesh";
-  std::cout << ripplemap::RunProgram({"sh", "-c", R"("$@" || [ $? = 3 ])", "sh", program, "faults",
-                                      "--seconds", "45", "--seed", "1", "--out", out.path()});
+  options.insert(options.begin(), {"sh", "-c", R"("$@" || [ $? = 3 ])", "sh", program, "faults", "--seconds",
+                                   "45", "--seed", "1", "--out", out.path()});
+  std::cout << ripplemap::RunProgram(options);
 
   Verdict verdict = CheckFolder(out.path());
   EXPECT_FALSE(verdict.faults.empty());
-  EXPECT_GT(verdict.findings[kBudget].counts["requests"], 0);
-  EXPECT_GT(verdict.findings[kBudget].counts["logged requests"], 0);
-  EXPECT_GT(verdict.findings[kBudget].counts["requests held"], 0);
-  EXPECT_GT(verdict.findings[kEvidence].counts["calls"], 0);
-  EXPECT_GT(verdict.findings[kDurability].counts["acknowledged records"], 0);
   EXPECT_GT(verdict.findings[kVersions].counts["versions"], 1);
-  EXPECT_GT(verdict.findings[kVersions].counts["restores after losing all"], 0);
-  EXPECT_GT(verdict.findings[kVersions].counts["reads of the settings"], 0);
-  EXPECT_GT(verdict.findings[kVersions].counts["reads by HTTPS"], 0);
-  EXPECT_GT(verdict.findings[kNoPartialData].counts["complete spans"], 0);
+  for (const auto& [promise, what] : counts)
+    EXPECT_GT(verdict.findings[promise].counts[what], 0) << "The run had no " << what;
+}
+
+TEST(Faults, EveryPromiseHoldsInAShortSeededRun) {
+  ExpectKept({}, {{kBudget, "requests"},
+                  {kBudget, "logged requests"},
+                  {kBudget, "requests held"},
+                  {kEvidence, "calls"},
+                  {kDurability, "acknowledged records"},
+                  {kVersions, "restores after losing all"},
+                  {kVersions, "reads of the settings"},
+                  {kVersions, "reads by HTTPS"},
+                  {kNoPartialData, "complete spans"}});
 }
 
 TEST(Faults, EveryPromiseHoldsWhereCallersHoldForAHostWithNoAgent) {
-  const ripplemap::RunFolder out;
-  const std::string program = BIN_DIR "/ripplemesh";
-  std::cout << ripplemap::RunProgram({"sh", "-c", R"("$@" || [ $? = 3 ])", "sh", program, "faults",
-                                      "--no-agent", "app-north", "--seconds", "45", "--seed", "1", "--out",
-                                      out.path()});
-  EXPECT_GT(CheckFolder(out.path()).findings[kBudget].counts["holds that a caller paid for"], 0);
+  ExpectKept({"--no-agent", "app-north"}, {{kBudget, "holds that a caller paid for"}});
 }
 
 }  // namespace

@@ -106,9 +106,13 @@ void CheckBudget(const History& events, Finding& finding) {
     if (length <= kLongestHold) continue;
     const Micros stalled =
         hold.stalled() - (hold.rescuable() > 0 && HadWatchdog(hold, events) ? hold.rescuable() : 0);
-    finding.during_stalls += length - stalled <= kLongestHold ? 1 : 0;
-    finding.Breach(hold.from(), "{} held a {} for {} us, and the machine stalled for {} us of it",
-                   hold.host(), hold.reply() ? "reply" : "request", length, stalled);
+    const std::string text = fmt::format("{} held a {} for {} us, and the machine stalled for {} us of it",
+                                         hold.host(), hold.reply() ? "reply" : "request", length, stalled);
+    if (length - stalled <= kLongestHold) {
+      finding.BreachDuringStall(hold.from(), text);
+    } else {
+      finding.Breach(hold.from(), "{}", text);
+    }
   }
   for (const Event& event : EventsOf(events, Event::kWireTotals)) {
     const history::WireTotals& totals = event.wire_totals();

@@ -10,6 +10,7 @@ namespace ripplemesh {
 namespace {
 
 constexpr size_t kBreachesShown = 8;
+constexpr size_t kLongestInSummary = 300;
 
 std::string ListCounts(const std::map<std::string, uint64_t>& counts) {
   return absl::StrJoin(counts, "; ", absl::PairFormatter(": "));
@@ -61,6 +62,8 @@ bool Verdict::KeptButForStalls() const {
 void Verdict::Add(const Verdict& other) {
   for (size_t i = 0; i < findings.size(); ++i) {
     std::ranges::copy(other.findings[i].breaches, std::back_inserter(findings[i].breaches));
+    findings[i].first_of_kind.insert(other.findings[i].first_of_kind.begin(),
+                                     other.findings[i].first_of_kind.end());
     findings[i].during_stalls += other.findings[i].during_stalls;
     for (const auto& [what, count] : other.findings[i].counts) {
       uint64_t& pooled = findings[i].counts[what];
@@ -69,6 +72,15 @@ void Verdict::Add(const Verdict& other) {
   }
   for (const auto& [kind, count] : other.faults) faults[kind] += count;
   std::ranges::copy(other.outages, std::back_inserter(outages));
+}
+
+std::string Verdict::Summary() const {
+  std::string text;
+  for (size_t i = 0; i < findings.size(); ++i) {
+    for (const auto& [kind, breach] : findings[i].first_of_kind)
+      text += fmt::format("  {}, {}\n", kPromiseNames[i], breach.substr(0, kLongestInSummary));
+  }
+  return text.empty() ? "" : "\nIn short, and without the holds that stalls stretched:\n" + text;
 }
 
 std::string Verdict::ToString() const {
@@ -85,7 +97,7 @@ std::string Verdict::ToString() const {
     if (breaches.size() > kBreachesShown)
       text += fmt::format("         and {} more\n", breaches.size() - kBreachesShown);
   }
-  return text + FormatOutages(outages);
+  return text + FormatOutages(outages) + Summary();
 }
 
 Verdict Check(const History& events, const Mesh& mesh) {

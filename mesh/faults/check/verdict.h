@@ -4,7 +4,6 @@
 
 #include <array>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -21,16 +20,22 @@ inline constexpr std::array kPromiseNames = {"budget",   "failed injector", "dur
 inline constexpr const char* kLongestHoldSeen = "longest hold, in us";
 
 struct Finding {
-  std::vector<std::string> breaches;  // the first of each kind, and then the rest
-  std::set<std::string> kinds;
+  std::vector<std::string> breaches;                 // the first of each kind, and then the rest
+  std::map<std::string, std::string> first_of_kind;  // by its format
   size_t during_stalls = 0;  // how many of the breaches are long holds during which the machine stalled
   std::map<std::string, uint64_t> counts;  // of what was looked at, so that a pass on nothing shows
 
   template <typename... Arguments>
   void Breach(Micros at, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    const bool is_new = kinds.emplace(fmt::string_view(format).data()).second;
-    breaches.insert(is_new ? breaches.begin() + (std::ssize(kinds) - 1) : breaches.end(),
-                    fmt::format("at {}: {}", at, fmt::format(format, std::forward<Arguments>(arguments)...)));
+    const std::string text =
+        fmt::format("at {}: {}", at, fmt::format(format, std::forward<Arguments>(arguments)...));
+    const bool is_new = first_of_kind.emplace(fmt::string_view(format).data(), text).second;
+    breaches.insert(is_new ? breaches.begin() + (std::ssize(first_of_kind) - 1) : breaches.end(), text);
+  }
+  // It has no kind, so it comes after the first breach of each.
+  void BreachDuringStall(Micros at, const std::string& text) {
+    ++during_stalls;
+    breaches.push_back(fmt::format("at {}: {}", at, text));
   }
 };
 
@@ -51,6 +56,9 @@ struct Verdict {
   bool KeptButForStalls() const;
   // Pools another run's verdict into this one.
   void Add(const Verdict& other);
+  // The first breach of each kind, but for those during stalls. Empty if there is none.
+  std::string Summary() const;
+  // It ends with the summary, which a log that is cut short still shows.
   std::string ToString() const;
 };
 

@@ -108,6 +108,19 @@ TEST_F(VerdictTest, NoStallExcusesALongHold) {
   EXPECT_EQ(Judge().findings[kBudget].counts[kLongestHoldSeen], 7000);
 }
 
+TEST_F(VerdictTest, ItsTextEndsWithOneBreachOfEachKindThatNoStallCaused) {
+  for (int i = 0; i < 20; ++i) Add(100, "hold { host: 'app1' from: 100 until: 7100 stalled: 2000 }");
+  EXPECT_EQ(Judge().Summary(), "");
+  Add(200, "hold { host: 'app1' from: 200 until: 7200 stalled: 1999 }");
+  Add(300, "crash: 'c1'");
+  Add(400, "crash: 'c2'");
+  EXPECT_EQ(Judge().Summary(),
+            "\nIn short, and without the holds that stalls stretched:\n"
+            "  budget, at 200: app1 held a request for 7000 us, and the machine stalled for 1999 us of it\n"
+            "  recovery, at 300: a node ended by itself: c1\n");
+  EXPECT_THAT(Judge().ToString(), testing::EndsWith(Judge().Summary()));
+}
+
 class OverrunCountTest : public VerdictTest {
  protected:
   static constexpr Micros kTenth = ripplemap::kSecond / 10;
@@ -388,6 +401,17 @@ TEST_F(VerdictTest, ABatchMayBeThinnedOnlyOnceItsMessagesHaveHadTheirTime) {
   EXPECT_TRUE(Judge().Kept());
   Add(74999999, thinned);
   ExpectBreach(kDurability, "is changed");
+}
+
+TEST_F(VerdictTest, EachCopyIsJudgedByTheTimeOfItsOwnReading) {
+  Add(0, "message_retention: 60000000");
+  Add(21, "sent { host: 'w' span: 2 digest: 8 rounded_digest: 9 }");
+  Add(22, "acknowledged { host: 'w' batches: 2 }");
+  Add(74999998, "holding { collector: 'c1' batches { span: 2 digest: 8 } }");
+  Add(75000000, "holding { collector: 'c2' batches { span: 2 digest: 9 } }");
+  EXPECT_TRUE(Judge().Kept());
+  Add(74999999, "holding { collector: 'c3' batches { span: 2 digest: 9 } }");
+  ExpectBreach(kDurability, "thinned too soon on c3");
 }
 
 TEST_F(VerdictTest, FindsAVersionThatWentBackChangedOrIsLost) {
