@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "engine/catalog/lease_index.h"
+#include "engine/mapper/claims/dedication.h"
 #include "engine/mapper/claims/identities.h"
 #include "engine/mapper/claims/ledger.h"
 #include "engine/mapper/claims/review.h"
@@ -338,6 +339,8 @@ RoundResult Mapper::Decide(Micros now) {
   state.inventory.FollowHosts(*state.catalog, now);
   RoundResult result;
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
+  if (std::ranges::any_of(result.tests, [](const pb::TestRecord& test) { return test.kind() == "drives"; }))
+    PublishDedicatedCalls(*state.catalog, state.inventory, state.claims);
   state.ReviewIfDue(now, result.tests);
   state.dependencies.Decide({.catalog = *state.catalog,
                              .heirs = *state.heirs,

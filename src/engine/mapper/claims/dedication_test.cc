@@ -45,6 +45,13 @@ TEST_F(Dedication, CallsStandOnlyWhileTheDeclarationDoes) {
   EXPECT_EQ(map_.removed().at(0).grounds(), "withdrawn");
 }
 
+TEST_F(Dedication, TheCallComesWithItsDrives) {
+  Declare(true);
+  Pass(30 * kSecond);  // so that the next minute has no review
+  Prove(kFrontDrivesStore);
+  EXPECT_THAT(Edges(), ElementsAre("front calls store", "front reaches store", "front drives store"));
+}
+
 TEST_F(Dedication, AnotherServerThatTheHostCallsContradictsIt) {
   Declare(true);
   Prove(kFrontDrivesStore);
