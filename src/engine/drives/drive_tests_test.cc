@@ -162,6 +162,18 @@ TEST(Drives, HoldsAreAskedForOnlyOnceALawPromisesSomething) {
   EXPECT_THAT(wishes_of(settled).list(), testing::IsEmpty());
 }
 
+TEST(Drives, AShortTestGetsItsHoldsFaster) {
+  const auto odds_in = [](Scene scene) {
+    scene.Run();
+    pb::Wishes wishes;
+    scene.tests.AddWishes(wishes);
+    return wishes.list().at(0).rule().odds();
+  };
+  const uint32_t odds = odds_in({});
+  EXPECT_NEAR(40.0 * odds / int{kTrialChanceScale}, 2, 0.4) << "holds a second";
+  EXPECT_LT(odds_in({.in_step = 0.7}), odds);
+}
+
 TEST(Drives, HoldsPassOverAHandshakeButNotOverTheRequestBeforeAGoodbye) {
   for (const int handshake_turns : {0, 2}) {
     for (const bool says_goodbye : {false, true}) {
@@ -180,6 +192,17 @@ TEST(Sampling, FindsTheRateOfAPoolThatNoRecordShows) {
   for (int span = 0; span < 100; ++span) sampling.Add(kInSpan * sampling.share() / kTrialChanceScale, 0);
   EXPECT_NEAR(sampling.per_s(), 10'000, 100);
   EXPECT_EQ(sampling.share(), kTrialChanceScale / 256);
+}
+
+TEST(Sampling, LeavesOutTheClientsThatNoHolderReports) {
+  constexpr size_t kReportable = 750;
+  constexpr size_t kConnections = 1250;
+  Sampling sampling;
+  for (int span = 0; span < 4; ++span) sampling.Add(0, kConnections);
+  EXPECT_EQ(sampling.share(), kTrialChanceScale / 4);
+  sampling.Add(10, kConnections);
+  sampling.Add(kReportable * sampling.share() / kTrialChanceScale, kConnections);
+  EXPECT_NEAR(sampling.per_s(), 150, 1);
 }
 
 }  // namespace

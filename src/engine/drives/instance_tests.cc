@@ -27,10 +27,13 @@ constexpr float kSurestScore = 2;
 constexpr double kNatsOfProof = 16;
 // Each hold may overrun in a stall and rest its host, so a host can make only some hundreds in an hour. The
 // tests that need fewest must get those first. A test gets holds once it needs no more than kFirstHolds, and
-// one more for each second of its age. Those that needed more at first get them slowly.
+// one more for each second of its age. The fewer it needs, the faster they come, so that a short test fits
+// between two rests. But holds go on until the records that end the test have been read, some 20 s later.
+constexpr double kFewHolds = 150;
 constexpr double kFirstHolds = 500;
-constexpr double kQuickHoldsPerSecond = 1;
-constexpr double kSlowHoldsPerSecond = 0.4;
+constexpr double HoldsPerSecond(double needed) {
+  return needed <= kFewHolds ? 2 : needed <= kFirstHolds ? 1 : 0.4;
+}
 // A bet opens a test, which raises every claim's threshold. One that would need more holds is not worth that.
 constexpr double kMostHolds = 80'000;
 
@@ -182,8 +185,7 @@ void InstanceTests::AddWish(pb::Wishes& wishes) const {
   for (const auto& [callee, test] : open_) {
     const double information = Information(test);
     if (information * (kFirstHolds + static_cast<double>(test.age) / kSecond) < kNatsOfProof) continue;
-    holds_per_s = std::max(
-        holds_per_s, information * kFirstHolds >= kNatsOfProof ? kQuickHoldsPerSecond : kSlowHoldsPerSecond);
+    holds_per_s = std::max(holds_per_s, HoldsPerSecond(kNatsOfProof / information));
   }
   pb::Wish& wish = *wishes.add_list();
   wish.set_kind(pb::Wish::SWAPS);
