@@ -58,6 +58,7 @@ std::optional<Segment> ParseSegment(std::span<const uint8_t> ip_packet, size_t w
   segment.from.port = ntohs(tcp->source);
   segment.to.port = ntohs(tcp->dest);
   segment.sequence = ntohl(tcp->seq);
+  segment.acknowledged = ntohl(tcp->ack_seq);
   segment.payload_bytes = transport_bytes - size_t{4} * tcp->doff;
   segment.syn = tcp->syn != 0;
   segment.ack = tcp->ack != 0;

@@ -26,7 +26,8 @@ struct Segment {
   int ifindex = 0;
   SocketName from;
   SocketName to;
-  uint32_t sequence = 0;  // of a datagram: its first four bytes, which must tell it from the one before
+  uint32_t sequence = 0;      // of a datagram: its first four bytes, which must tell it from the one before
+  uint32_t acknowledged = 0;  // if `ack` is set
   uint32_t payload_bytes = 0;
   bool syn = false;
   bool ack = false;

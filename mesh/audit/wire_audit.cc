@@ -26,6 +26,8 @@ constexpr Micros kOverdue = 3500;
 constexpr Micros kTimeToWake = kMillisecond;
 // The probe dates a stall up to 1 ms late, and the agent's thread needs a moment to leave the hold's CPU.
 constexpr Micros kTimeToEnter = 1300;
+// The probe dates a stall up to 1 ms late. A lost packet is not sent again before 4 ms.
+constexpr Micros kTimeToHear = 1500;
 constexpr size_t kListedResends = 20;
 
 uint32_t SequenceLength(const Segment& segment) {
@@ -101,6 +103,10 @@ Micros StalledDespiteWatchdog(const std::vector<Stall>& stalls, const WireHold& 
   return std::min(longest + LongestStall(stalls, hold.moving, hold.until), StalledDuring(stalls, hold));
 }
 
+bool Resend::MayBeByHost() const {
+  return held > 0 || again - needless_since - stalled_since > std::max(kTimeToHear, stalled_since);
+}
+
 bool WireReport::PromisesKept() const {
   return unexplained_overruns + held_twice + over_budget + resends.size() + out_of_order + unfinished == 0;
 }
@@ -117,8 +123,10 @@ std::string WireReport::ToString() const {
                         hold.reply ? "reply" : "request", hold.length(), hold.from, hold.stalled);
   }
   for (const Resend& resend : std::span(resends).first(std::min(resends.size(), kListedResends))) {
-    text += fmt::format("  resent after {} us at {}, held for {} us, with a CPU stalled for {} us\n",
-                        resend.again - resend.first, resend.again, resend.held, resend.stalled);
+    text += fmt::format(
+        "  resent after {} us at {}, held for {} us, needless for {} us, with a CPU stalled for {} us\n",
+        resend.again - resend.first, resend.again, resend.held, resend.again - resend.needless_since,
+        resend.stalled);
   }
   return text;
 }
@@ -142,11 +150,17 @@ bool WireAudit::IsNew(const Segment& segment, Connection& connection, bool from_
   if (ahead < 0) {
     const auto last = std::ranges::find(connection.sightings.rbegin(), connection.sightings.rend(),
                                         from_client, &Sighting::from_client);
-    resends_.push_back(
-        {.first = last->time,
-         .again = segment.time,
-         .client = connection.client,
-         .awaits_close = segment.fin && segment.payload_bytes > 0 && !connection.client_closed});
+    Resend& resend = resends_.emplace_back(Resend{.first = last->time,
+                                                  .again = segment.time,
+                                                  .client = connection.client,
+                                                  .needless_since = last->time});
+    if (!from_client) {
+      const uint32_t end = segment.sequence + SequenceLength(segment);
+      const bool is_acknowledged =
+          connection.acknowledged && static_cast<int32_t>(*connection.acknowledged - end) >= 0;
+      resend.needless_since =
+          std::min(is_acknowledged ? connection.acknowledged_at : segment.time, segment.time);
+    }
   }
   out_of_order_ += ahead > 0 ? 1 : 0;
   if (ahead >= 0) next = segment.sequence + SequenceLength(segment);
@@ -160,7 +174,9 @@ void WireAudit::AddFromWire(const Segment& segment) {
   if (!from_client) sent_by_host_.push_back(segment.time);
   Connection& connection = ConnectionOf(segment, from_client);
   connection.ended |= segment.fin || segment.rst;
-  connection.client_closed |= from_client && (segment.fin || segment.rst);
+  if (from_client && segment.ack &&
+      std::exchange(connection.acknowledged, segment.acknowledged) != segment.acknowledged)
+    connection.acknowledged_at = segment.time;
   const bool is_empty = segment.rst || SequenceLength(segment) == 0;
   // A server that still has an old connection from that port answers a SYN with a bare ACK. The hold is over
   // then, though the client waits some kernel ticks before it tries again.
@@ -376,6 +392,7 @@ WireReport WireAudit::Report(const std::vector<Stall>& stalls) const {
   }
   for (Resend& resend : report.resends) {
     resend.stalled = LongestStall(stalls, resend.first, resend.again);
+    resend.stalled_since = LongestStall(stalls, resend.needless_since, resend.again);
     for (const WireHold& hold : report.holds) {
       if (hold.client == resend.client && hold.from <= resend.again &&
           hold.until + kRightBehind >= resend.first)

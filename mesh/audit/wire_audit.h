@@ -55,8 +55,14 @@ struct Resend {
   Micros held = 0;     // the length of a hold on its connection in between, or just before
   Micros stalled = 0;  // the longest that a CPU was in between
   SocketName client;
-  // It is a reply's end with the server's FIN, which Linux acknowledges only when the client closes.
-  bool awaits_close = false;
+  // When the clients' end sent the host what made it needless: a client's first copy, or the acknowledgement
+  // of a server's. It is `again` if there was none.
+  Micros needless_since = 0;
+  Micros stalled_since = 0;  // the longest that a CPU was from then on
+
+  // Whether the host may have held or lost a packet. If not, it was the client that was late or the machine
+  // that stalled. Linux may leave a reply's end unacknowledged until its client has read it, or has closed.
+  bool MayBeByHost() const;
 };
 
 struct WireReport {
@@ -124,7 +130,8 @@ class WireAudit {
     bool overlaps = false;  // then replies can't be matched with requests
     bool answered = false;
     bool ended = false;
-    bool client_closed = false;
+    std::optional<uint32_t> acknowledged;  // by the client
+    Micros acknowledged_at = 0;
     std::set<int64_t> disturbed;  // the requests during which a segment came again, or out of order
   };
   struct Detour {

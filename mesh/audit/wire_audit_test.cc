@@ -322,6 +322,62 @@ TEST_F(WireAuditTest, CatchesRetransmissionAndReordering) {
   EXPECT_EQ(report.out_of_order, 1U);
 }
 
+// A reply of two bytes leaves at 1 ms, and its second byte again at 7 ms.
+class ResendTest : public WireAuditTest {
+ protected:
+  struct Scene {
+    Micros acknowledged_at = 0;
+    uint32_t acknowledged = 2;
+    Micros hold = 0;
+    std::vector<Stall> stalls;
+  };
+
+  bool MayBeByHost(const Scene& scene) {
+    Ask(0);
+    Answer(1000);
+    Answer(1000, scene.hold);
+    Send({.time = scene.acknowledged_at,
+          .from = client_,
+          .to = server_,
+          .sequence = asked_,
+          .acknowledged = scene.acknowledged,
+          .ack = true});
+    --answered_;
+    Answer(7000);
+    return audit_.Report(scene.stalls).resends.at(0).MayBeByHost();
+  }
+};
+
+TEST_F(ResendTest, IsTheClientsIfItHadNotAcknowledgedTheEnd) {
+  EXPECT_FALSE(MayBeByHost({.acknowledged_at = 1010, .acknowledged = 1}));
+}
+
+TEST_F(ResendTest, OrIfItsAcknowledgementCrossedIt) { EXPECT_FALSE(MayBeByHost({.acknowledged_at = 6900})); }
+
+TEST_F(ResendTest, ButNotIfTheReplyWasHeld) {
+  EXPECT_TRUE(MayBeByHost({.acknowledged_at = 1010, .acknowledged = 1, .hold = 1000}));
+}
+
+TEST_F(ResendTest, NorIfTheAcknowledgementWentUnheard) {
+  EXPECT_TRUE(MayBeByHost({.acknowledged_at = 1010}));
+}
+
+TEST_F(ResendTest, AStallExcusesThat) {
+  EXPECT_FALSE(MayBeByHost({.acknowledged_at = 1010, .stalls = {{2000, 7000}}}));
+}
+
+TEST_F(ResendTest, ButNotOneBeforeTheAcknowledgement) {
+  EXPECT_TRUE(MayBeByHost({.acknowledged_at = 5000, .stalls = {{1000, 5000}}}));
+}
+
+TEST_F(ResendTest, ARequestThatWentUnheardNeedsAStallForHalfOfItsWait) {
+  Ask(0);
+  --asked_;
+  Ask(200'000);
+  EXPECT_TRUE(audit_.Report({{0, 99'000}}).resends.at(0).MayBeByHost());
+  EXPECT_FALSE(audit_.Report({{0, 100'000}}).resends.at(0).MayBeByHost());
+}
+
 TEST_F(WireAuditTest, ARepeatedSynIsOneUnfinishedRequest) {
   for (const Micros at : {Micros{0}, kSecond})
     Send({.time = at, .from = client_, .to = server_, .syn = true});

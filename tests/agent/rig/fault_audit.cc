@@ -74,10 +74,9 @@ bool FaultAuditResult::Passed() const {
 std::string FaultAuditResult::ToString() const {
   return fmt::format(
       "{}answered: {}; failed: {}; dropped by the capture: {}\nholds under way at a fault: {}\n"
-      "latest new hold after a fault: {} us\nunheld replies whose ends were resent before their clients "
-      "closed: {}\n",
+      "latest new hold after a fault: {} us\nresends that a late client or a stall drew: {}\n",
       wire.ToString(), load.answered, load.failed, capture_drops, holds_across_faults,
-      latest_hold_after_fault, late_closes);
+      latest_hold_after_fault, late_clients);
 }
 
 FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
@@ -127,9 +126,8 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   result.wire = audit.Report(probe.Finish());
   // On one CPU the clients wait for each other, and Linux then makes these with no agent at all.
   if (options.cpus == 1) {
-    result.late_closes = std::erase_if(result.wire.resends, [](const ripplemesh::Resend& resend) {
-      return resend.awaits_close && resend.held == 0;
-    });
+    result.late_clients = std::erase_if(
+        result.wire.resends, [](const ripplemesh::Resend& resend) { return !resend.MayBeByHost(); });
   }
   CompareWithFaults(faults, result);
   return result;

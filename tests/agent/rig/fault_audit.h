@@ -22,7 +22,7 @@ struct FaultAuditResult {
   ripplemesh::WireReport wire;
   LoadClient::Totals load;
   uint64_t capture_drops = 0;
-  uint64_t late_closes = 0;            // resends that are left out of `wire`
+  uint64_t late_clients = 0;           // resends that are left out of `wire`
   uint64_t holds_across_faults = 0;    // that were under way when a signal was sent
   Micros latest_hold_after_fault = 0;  // how long after a kill or a freeze a new hold still began
 
