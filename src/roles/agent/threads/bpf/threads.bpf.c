@@ -306,15 +306,15 @@ SEC("tp_btf/hrtimer_start") int on_timer(const uint64_t* arguments) {
   event.kind = kThreadRuns;
   if (call.number < 0) return Report(&event);
 
-  // A timerfd that repeats is set again by each read.
   event.kind = kTimerIsSet;
   event.object = (uint64_t)timer;
 #ifdef __NR_alarm
   if (call.number == __NR_alarm) return Report(&event);
 #endif
+  // A timerfd that repeats is set again by each read. A socket's read meets only the kernel's own timers.
+  if (call.number == __NR_read) return TargetOf(task, call.arguments[0], false).socket ? 0 : Report(&event);
   const bool sets = call.number == __NR_timerfd_settime || call.number == __NR_timer_settime ||
-                    call.number == __NR_setitimer || call.number == __NR_io_uring_enter ||
-                    call.number == __NR_read;
+                    call.number == __NR_setitimer || call.number == __NR_io_uring_enter;
   return sets ? Report(&event) : 0;
 }
 
