@@ -35,6 +35,7 @@ void FollowARequest() {
     CheckSystem(read(end.get(), &byte, 1), "receiving");
   };
   constexpr int kRequests = 20;
+  constexpr int kLeastReleased = 18;
   // The client and the callee have a process of their own, or the callee's pauses would be the handler's
   // timers.
   if (CheckSystem(fork(), "forking") == 0) {
@@ -65,7 +66,7 @@ void FollowARequest() {
   const auto released = std::ranges::count_if(follower.Take(INT64_MAX), [](const TimedTrace& trace) {
     return trace.row.request == Carrier::kNetwork && trace.row.witness == Witness::kReleased;
   });
-  if (2 * released < kRequests)
+  if (released < kLeastReleased)
     throw Error("only {} of {} replies released their requests", released, kRequests);
 }
 

@@ -14,6 +14,9 @@ from pathlib import Path
 # The installer's kernel is the stock one, in a package that leaves /boot alone.
 KERNEL = "/usr/lib/debian-installer/images/12/amd64/text/debian-installer/amd64/linux"
 MACHINE = "qemu-system-x86_64 -accel tcg -cpu Nehalem -m 2048 -nodefaults -display none -serial stdio"
+# The linker takes what is 0.3 ms apart for unrelated, and emulation is far slower than any real machine. So
+# the clock counts instructions, a nanosecond each, whatever else the host is doing.
+CLOCK = ["-icount", "shift=0,sleep=off"]
 # The kernel panics when its first process ends, which ends the machine.
 BOOT = ["-no-reboot", "-kernel", KERNEL]
 OPTIONS = "console=ttyS0 quiet panic=-1 no_timer_check"
@@ -39,7 +42,8 @@ class OldKernelTest(unittest.TestCase):
     def expect(self, words: str, options: str = "") -> None:
         with tempfile.TemporaryDirectory() as folder:
             archive = pack_as_first_process(sys.argv[1], Path(folder))
-            command = [*MACHINE.split(), *BOOT, "-append", f"{OPTIONS} {options}", "-initrd", str(archive)]
+            kernel = [*BOOT, "-append", f"{OPTIONS} {options}", "-initrd", str(archive)]
+            command = [*MACHINE.split(), *CLOCK, *kernel]
             console = subprocess.check_output(command, stdin=subprocess.DEVNULL, errors="replace")
         self.assertTrue(words in console, console.partition("Kernel panic")[0][-8000:])
 
