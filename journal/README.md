@@ -767,6 +767,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The test of a detector that is cut off had a race](bugs/test-of-a-cut-off-detector-had-a-race.md)
 - [Three tests failed now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
+- [The kernel's tick was taken for a timer of the process](bugs/ticks-taken-for-timers.md)
 - [An answer whose timer a reply wakes is taken to wait](bugs/timer-woken-by-a-reply.md)
 - [Any token takes the name of a host whose key was revoked and replaced](bugs/token-takes-rekeyed-name.md)
 - [Each run of a job in a transient unit became a service](bugs/transient-units-adopted.md)

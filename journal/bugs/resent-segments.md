@@ -139,3 +139,20 @@ Stalls must cover all of the sender's wait beyond 2.75 ms of hold, less 0.6 ms, 
 Beside other labs, requests timed out in 4 of 28 runs with agents and in 3 of 28 controls, which are a third as long. A listing in an empty namespace then took up to 3.8 s too. So the test runs with the timed ones, after those that make interfaces.
 It was still wrong to lay that wait to the agent. `LockWatch` now finds when a listing is stuck while none of the test's agents waits for RCU, which is where a holder of the lock spends its time. A failure passes only if that took over half of its 2 s, or the machine paused within them.
 Beside other labs, ten runs of ten then passed. The first had eleven failures, and others had kept the lock for over 1.9 s of each. An agent that kept the lock for a second in some other way would pass too.
+
+**The audit on one CPU failed again, on connections that stay open.** `KeepsItsPromisesOnTheWireThroughFaults` failed three times. The two failures that we saw had 40 to 66 resends and no hold among them, and their packets were not kept.
+It then failed in 1 of 52 runs on a crowded machine. That resend was a probe for the tail of a 60 KB reply, 61 ms into the load, while the first agent had barely started. Its client had not run for 5 ms, and so had not acknowledged it.
+
+| Beside the audit, on its CPU | Resends in each run |
+| --- | --- |
+| A real-time thread takes 50 ms in each second, 5 ms in 55, or a quarter in short bursts | 0 in all six |
+| The clients have only 400 ports | 0, 0 |
+| A real-time thread takes two thirds, or three quarters, in short bursts | 21, and 569 |
+| The same, with **no agent** | 108, and 24 |
+
+So resends come by the dozen once the CPU is too slow for the clients' queue. That the first failures had this cause is an inference. In the run with 569, each had its duplicate reported by the client, so none was of a lost packet.
+*Wrong guesses:* long stalls, a reused port that confused the audit, and the new count of open requests in BPF, which this test's plan never turns on.
+
+The excuse for a reply's FIN was one case of a rule that the audit now applies whole. It reads the clients' acknowledgements at their end of the wire. If a reply's first copy had come and was not yet acknowledged, the agent's host had nothing to lose or keep.
+Otherwise the host had the acknowledgement, or a client's own segment. It is then blamed unless the resend followed within 1.5 ms, or a stall took half of the wait. Any resend beside a hold still fails, and so does any with several CPUs.
+With a firewall that dropped one request, or one acknowledgement in 10,000, the test failed in four runs of four. It no longer notices an agent that only starves the clients of their CPU, which it couldn't tell from a slow machine.
