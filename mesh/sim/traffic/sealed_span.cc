@@ -58,6 +58,13 @@ void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume) {
   trials_.resize(links_->channels().size());
   reply_trials_.resize(mesh_->hosts.size());
   deeds_.resize(mesh_->hosts.size());
+  tried_replies_.resize(mesh_->hosts.size());
+  for (const SpanLog& log : parts_.logs) {
+    for (const auto& shard : log.reply_trials) {
+      for (const ReplyTrialEntry& entry : shard)
+        tried_replies_[entry.trial.server].push_back(entry.trial.name);
+    }
+  }
   std::vector<std::pair<size_t, uint32_t>> sizes;
   for (uint32_t shard = 0; shard < std::min<size_t>(kLogShards, mesh_->hosts.size()); ++shard) {
     sizes.emplace_back(0, shard);
@@ -124,6 +131,7 @@ HostSpan SealedSpan::TakeHost(HostId host) {
                 .owners = layout.owners,
                 .reply_trials = std::move(reply_trials_[host]),
                 .swaps = TakeSwaps(host),
+                .tried_replies = std::move(tried_replies_[host]),
                 .other = *parts_.census[host],
                 .sees_unix = mesh_->hosts[host].sensor == ripplemap::Sensor::kOwners};
   std::ranges::sort(span.reply_trials, {}, [](const ripplemap::ReplyTrial& trial) {

@@ -53,6 +53,7 @@ class SealedSpan {
   std::vector<std::vector<ripplemap::Message>> messages_;         // by list
   std::vector<std::vector<ripplemap::Trial>> trials_;             // by channel
   std::vector<std::vector<ripplemap::ReplyTrial>> reply_trials_;  // by client host
+  std::vector<std::vector<uint32_t>> tried_replies_;              // by server
   std::vector<std::vector<Deed>> deeds_;                          // by host
 };
 

@@ -48,8 +48,7 @@ void Timers::AdvanceTo(Nanos now) {
 }
 
 bool Timers::Affords(const TrialRule& rule) {
-  const uint32_t left_out = rule.yields != 0 ? spare_left_out_ : trials_left_out_;
-  return left_out == 0 || random_.Below(kTrialChanceScale) >= left_out;
+  return rule.yields == 0 || left_out_ == 0 || random_.Below(kTrialChanceScale) >= left_out_;
 }
 
 // A timer falls into a stall in proportion to that stall's length, and then waits for the rest of it.
@@ -74,8 +73,7 @@ void Timers::FollowVerdict() {
   injector_.lease_until =
       verdict.state == HoldGovernor::State::kReady ? std::numeric_limits<uint64_t>::max() : 0;
   injector_.room_us = static_cast<uint32_t>(verdict.room);
-  spare_left_out_ = static_cast<uint32_t>((1 - verdict.spare_share) * int{kTrialChanceScale});
-  trials_left_out_ = static_cast<uint32_t>((1 - verdict.share) * int{kTrialChanceScale});
+  left_out_ = static_cast<uint32_t>((1 - verdict.spare_share) * int{kTrialChanceScale});
 }
 
 }  // namespace ripplemesh::sim

@@ -38,9 +38,7 @@ class alignas(64) Timers {
   Random random_;
   ripplemap::HoldGovernor governor_;
   Injector injector_{};
-  // The shares of trials that late timers cost, in 1/65536: of the rules that yield, and of the others.
-  uint32_t spare_left_out_ = 0;
-  uint32_t trials_left_out_ = 0;
+  uint32_t left_out_ = 0;  // of the trials of the rules that yield, in 1/65536
   Nanos period_start_ = 0;
   TimerCounters counters_;
 };

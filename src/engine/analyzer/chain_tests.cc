@@ -26,13 +26,15 @@ constexpr SpanId kSpansKept = (Way::kMostSteps - 1) * kSpansToRelay;
 constexpr SpanId kLifeOfRelays = 6 * kHour / kSpanLength;
 constexpr SpanId kYouthOfLink = 20 * kMinute / kSpanLength;
 constexpr SpanId kSpansToLearn = 2;  // until then, no call of a link passes
-constexpr size_t kMostWays = 128;    // of one chain, to one host, in a span
+// Of one chain, to one host, in a span: those with no trial, and those with one.
+constexpr size_t kMostPlainWays = 128;
+constexpr size_t kMostTriedWays = 512;
 // Each hold may overrun and rest its host, so a link's marks are limited by how many of them count. These are
 // for each of the callee's hosts, in a second, and were fitted in the simulator.
 constexpr double kMostMarks = 1;  // if all of them count
 constexpr double kMostMarksIfAsked = 4;
 constexpr double kMarksToLearn = 0.2;  // whether holds can test a kind of call at all
-// A link's marks give way on a host with late timers if a smaller share of them count, and they are more than
+// A link's marks give way on a host that has overrun if a smaller share of them count, and they are more than
 // the second in a second.
 constexpr double kLeastShareCounted = 0.03;
 constexpr double kFewMarks = 0.03;
@@ -93,8 +95,9 @@ class ChainTests::Climb {
     if (step.answers && step.caller != step.callee && step.caller != way.chain.front()) Count(way, step);
     if (step.client == kNoHost || !way.GoesOn()) return;
     if (step.client == host_) return Reach(std::move(way), step.caller, step.answer, kept);
-    std::vector<Way>& ways = relayed_[{step.caller, step.client, kept.span}][way.chain];
-    ways.push_back(std::move(way));
+    Relayed& relayed = relayed_[{step.caller, step.client, kept.span}][way.chain];
+    const bool has_trial = step.tried || std::ranges::any_of(way.bets, &StepBet::odds);
+    (has_trial ? relayed.tried : relayed.plain).push_back(std::move(way));
   }
 
   void CountCalls(const std::map<LinkedCalls::Pair, LinkedCalls::Link>& links) {
@@ -135,10 +138,10 @@ class ChainTests::Climb {
       relay.set_span(report.span());
       relay.set_answered_in(span);
       for (auto& [chain, ways] : chains) {
-        // No coin has a part in a name.
-        if (ways.size() > kMostWays)
-          std::ranges::stable_sort(ways, {}, [](const Way& way) { return Scatter(way.answer); });
-        PackWays(std::span(ways).first(std::min(ways.size(), kMostWays)), *relay.add_ways());
+        Sample(kMostPlainWays, ways.plain);
+        Sample(kMostTriedWays, ways.tried);
+        std::ranges::move(ways.tried, std::back_inserter(ways.plain));
+        PackWays(ways.plain, *relay.add_ways());
       }
     }
   }
@@ -148,6 +151,19 @@ class ChainTests::Climb {
     std::array<Tally, Way::kMostSteps> steps;
     pb::Evidence::Links links;
   };
+  // A hold is wasted if its way is left out, so the ways with a trial, at a step so far or at the next, are
+  // sampled apart. A trial is chosen before its coin is flipped.
+  struct Relayed {
+    std::vector<Way> plain;
+    std::vector<Way> tried;
+  };
+
+  // No coin has a part in a name.
+  static void Sample(size_t most, std::vector<Way>& ways) {
+    if (ways.size() <= most) return;
+    std::ranges::stable_sort(ways, {}, [](const Way& way) { return Scatter(way.answer); });
+    ways.resize(most);
+  }
 
   static void CountObstacles(const LinkedCalls::Link& link, pb::Evidence::Links& counts) {
     std::array calls = link.hindered;
@@ -175,7 +191,7 @@ class ChainTests::Climb {
 
   HostId host_;
   std::map<std::pair<ServiceId, Way::Chain>, Bets> bets_;  // by the service at the top
-  std::map<std::tuple<ServiceId, HostId, SpanId>, std::map<Way::Chain, std::vector<Way>>> relayed_;
+  std::map<std::tuple<ServiceId, HostId, SpanId>, std::map<Way::Chain, Relayed>> relayed_;
 };
 
 void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,

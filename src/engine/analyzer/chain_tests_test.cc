@@ -54,6 +54,7 @@ class Chains : public testing::Test {
   // As in a busy event loop.
   Witness SeldomReleased() { return Happens(0.1) ? kReleased : kLinked; }
   Coin Flip() {
+    if (share_tried_ < 1 && !Happens(share_tried_)) return {};
     const bool marked = Happens(1.0 / 64);
     marks_ += marked ? 1 : 0;
     return {.odds = 1024, .hold_us = kHold, .marked = marked, .held_us = marked ? kHold : uint16_t{0}};
@@ -94,8 +95,10 @@ class Chains : public testing::Test {
         calls.replies.push_back(
             {.at = now_ + call.replied, .name = reply, .peer = static_cast<uint16_t>(HostOf(call.callee))});
       }
-      if (call.coin.flipped())
+      if (call.coin.flipped()) {
         span.reply_trials.push_back({call.callee, HostOf(call.callee), call.coin, reply});
+        spans_[HostOf(call.callee)].tried_replies.push_back(reply);
+      }
       if (!call.listed) continue;
       span.traces.push_back({.owner = owner,
                              .unix_server = OwnerOf(call.callee),
@@ -210,6 +213,7 @@ class Chains : public testing::Test {
 
   const Catalog catalog_{TestCatalog()};
   std::map<ServiceId, Steps> steps_;
+  double share_tried_ = 1;
   int marks_ = 0;
   std::set<ServiceId> sparing_;
 
@@ -464,6 +468,17 @@ TEST_F(Chains, AWayIsRelayedOnlyToTheClientThatGotItsAnswer) {
   EXPECT_TRUE(Depends(kSide, kStore));
   EXPECT_THAT(steps_[kSide].Origins(), ElementsAre(kStore));
   EXPECT_THAT(Wished(kData, kFront), IsEmpty());
+}
+
+// Each step gets about three marks in a span, among 2,000 ways.
+TEST_F(Chains, ABusyChainIsRelayedWithAllOfItsTrials) {
+  share_tried_ = 0.1;
+  Run(
+      [&] {
+        for (int request = 0; request < 20; ++request) AskThroughStore(kSecond, 300, false);
+      },
+      10);
+  EXPECT_TRUE(Depends(kFront, kNames));
 }
 
 // Most of front's requests wait for store, but not those for which store asks names.

@@ -63,6 +63,7 @@ class LinkedCalls::Join {
     judged_.reserve(rows);
     steps_.reserve(rows);
     for (const Channel& channel : span.channels) Index(channel);
+    tried_.insert(span.tried_replies.begin(), span.tried_replies.end());
     for (const ReplyTrial& trial : span.reply_trials) {
       if (named_[BitOf(trial.name)]) AddUnique(coins_, {trial.service, trial.name}, trial.coin);
     }
@@ -233,6 +234,7 @@ class LinkedCalls::Join {
     step.caller = place.channel->service;
     if (!catalog_.WhyUnvouched(step.caller).empty()) return std::nullopt;
     step.answers = step.shown = !place.message->unshown;
+    step.tried = tried_.contains(row.answer);
     const HostId client = place.channel->peers[place.message->peer].host;
     if (!place.channel->udp && client != kNoHost && !catalog_.ServicesOn(client).empty())
       step.client = client;
@@ -314,6 +316,7 @@ class LinkedCalls::Join {
   absl::flat_hash_map<std::pair<ServiceId, uint32_t>, Coin> coins_;
   absl::flat_hash_set<ServiceId> thinned_;       // servers of datagrams, some of which are not in the records
   absl::flat_hash_set<uint32_t> continued_;      // answers that another message follows
+  absl::flat_hash_set<uint32_t> tried_;          // answers
   absl::flat_hash_map<Name, size_t> by_answer_;  // places of requests
   absl::flat_hash_map<Name, HandedCoin> handed_;
   absl::flat_hash_set<const Channel*> keeping_;  // their connections

@@ -33,6 +33,7 @@ class LinkedCalls {
     bool traced = false;
     bool answers = false;  // the message that it leads to may end a chain. No hold can change this
     bool shown = false;    // that very message is shown to be an answer
+    bool tried = false;    // this host made a trial on it
   };
   struct Link {
     Habit habit;

@@ -33,7 +33,7 @@ constexpr double kMostInformation = 3;
 constexpr double kWorthLongHolds = 1.5;
 constexpr Micros kQuickTest = 3 * kMinute;
 // Each hold may overrun and rest its host. So a test is dear if it needs more marks than the first, and more
-// than the second in a second. Those give way on a host with late timers, and get at most the third on any.
+// than the second in a second. Those give way after an overrun, and get at most the third in any case.
 constexpr double kMostMarksOfCheap = 100;
 constexpr double kFewMarksPerSecond = 0.03;
 constexpr double kMostMarksPerSecond = 0.5;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <functional>
 
 #include "engine/budget/trial.h"
@@ -16,16 +15,13 @@ void HoldGovernor::AddProbe(Micros asked, Micros held) {
 
 void HoldGovernor::AddRequest(Micros asked, Micros held) {
   AddProbe(asked, held);
-  ++current_.holds;
   longest_hold_ = std::max(longest_hold_, held);
 }
 
 bool HoldGovernor::AddOverrun() {
   // One stall may catch several holds.
   if (rest_.passed < rest_.length) return false;
-  const bool again = rest_.length > 0 && rest_.passed < rest_.length + kLongestRest;
-  rest_ = {.length = again ? std::min(kRestGrowth * rest_.length, kLongestRest) : kFirstRest,
-           .passed = -kPeriod};  // the present one has begun
+  rest_ = {.length = NextRest(), .passed = -kPeriod};  // the present period has begun
   verdict_.state = State::kResting;
   return true;
 }
@@ -37,7 +33,7 @@ void HoldGovernor::EndPeriod() {
   if (periods_.size() > kWindowPeriods) periods_.pop_front();
   keep_awake_for_ = current_.worst >= kDrowsy ? kKeepAwakeFor : keep_awake_for_ - kPeriod;
   verdict_.keep_awake = keep_awake_for_ > 0;
-  Pace();
+  verdict_.spare_share = double{kFirstRest} / static_cast<double>(NextRest());
   current_ = {};
 
   std::array<Period, kForgivenPeriods + 1> worst;
@@ -66,20 +62,9 @@ bool HoldGovernor::StallsTooOften() const {
   return stalls > kForgivenPeriods && stalls * kReleasesForEachStall >= releases;
 }
 
-void HoldGovernor::Pace() {
-  constexpr double kKept = 1 - double{kPeriod} / kMemoryOfLateness;
-  releases_ = kKept * releases_ + static_cast<double>(current_.releases);
-  late_ = kKept * late_ + (current_.worst > kLate ? 1 : 0);
-  // One stall says little of the next.
-  const double risk = kOverrunsForEachLate * std::max(late_ - 1, 0.0) / std::max(releases_, 1.0);
-  const double allowed = risk > 0 ? kOverrunsAnHour * kPeriod / kHour / risk : 0;
-  holds_ahead_ = std::max(holds_ahead_ + static_cast<double>(current_.holds) - allowed, 0.0);
-  if (risk == 0) holds_ahead_ *= kKept;
-  const auto share_beyond = [overruns = risk * holds_ahead_](double free, double least) {
-    return std::clamp(std::exp2((free - overruns) / kOverrunsToHalve), least, 1.0);
-  };
-  verdict_.spare_share = share_beyond(kOverrunsAtOnce, kLeastSpareShare);
-  verdict_.share = share_beyond(kOverrunsOfTheRest, kLeastShare);
+Micros HoldGovernor::NextRest() const {
+  const bool again = rest_.length > 0 && rest_.passed < rest_.length + kLongestRest;
+  return again ? std::min(kRestGrowth * rest_.length, kLongestRest) : kFirstRest;
 }
 
 }  // namespace ripplemap

@@ -70,42 +70,16 @@ TEST_F(HoldGovernorTest, ABusyHostsRareStallsShortenItsHoldsAndRefuseItOnlyBrief
   EXPECT_EQ(governor_.verdict().room, 1500);
 }
 
-class PacingTest : public HoldGovernorTest {
- protected:
-  // One probe in 200 is late. Each of the two sorts of rule asks for that many holds a second. Returns how
-  // many each got.
-  std::pair<double, double> Run(Micros time, double asked, double yielding, Micros lateness = 1500) {
-    std::pair<double, double> made;
-    double due = 0;
-    for (Micros period = 0; period < time / HoldGovernor::kPeriod; ++period) {
-      const HoldGovernor::Verdict& verdict = Periods(1, period % 200 == 0 ? lateness : 50);
-      made.first += asked * verdict.share / 10;
-      made.second += yielding * verdict.spare_share / 10;
-      due += (asked * verdict.share + yielding * verdict.spare_share) / 10;
-      for (; due >= 1; --due) governor_.AddRequest(2500, ++holds_ % 200 == 0 ? 2500 + lateness : 2550);
-    }
-    return made;
+TEST_F(HoldGovernorTest, ThinsTheRulesThatYieldOnlyAfterOverrunsAndForgetsThoseInAnHour) {
+  for (int hold = 0; hold < 1000; ++hold) governor_.AddRequest(2500, 4000);
+  EXPECT_EQ(Periods(100, 1500).spare_share, 1);
+  for (const double share : {1.0 / 4, 1.0 / 16, 1.0 / 64}) {
+    governor_.AddOverrun();
+    while (governor_.verdict().state == State::kResting) Periods(1, 50);
+    EXPECT_EQ(governor_.verdict().spare_share, share);
   }
-
-  int holds_ = 0;
-};
-
-TEST_F(PacingTest, ALateHostThinsOnlyTheRulesThatYieldWhileTheOthersAreFew) {
-  const auto [quiet, busy] = Run(kHour, 0.1, 10);
-  EXPECT_NEAR(quiet, 360, 1);
-  EXPECT_THAT(busy, testing::AllOf(testing::Gt(500), testing::Lt(3000)));
-}
-
-TEST_F(PacingTest, TheOthersAreThinnedIfTheyAloneAreTooManyAndRecoverWithTheHost) {
-  Run(10 * kMinute, 10, 0);
-  EXPECT_EQ(governor_.verdict().share, HoldGovernor::kLeastShare);
-  Run(20 * kMinute, 10, 0, 50);
-  EXPECT_EQ(governor_.verdict().share, 1);
-  EXPECT_EQ(governor_.verdict().spare_share, 1);
-}
-
-TEST_F(PacingTest, AHostWithGoodTimersIsNeverThinned) {
-  EXPECT_NEAR(Run(10 * kMinute, 0, 100, HoldGovernor::kLate).second, 60'000, 1);
+  EXPECT_EQ(Periods(kHour / HoldGovernor::kPeriod - 1, 50).spare_share, 1.0 / 64);
+  EXPECT_EQ(Periods(1, 50).spare_share, 1);
 }
 
 TEST_F(HoldGovernorTest, KeepsCpusAwakeOnlyForAWhileAfterALateRelease) {

@@ -177,7 +177,9 @@ struct HostSpan {
   // Trials that servers made, in this span, on replies to this host. Leaving out all of one server's
   // (because its span is incomplete, say) costs power and biases nothing.
   std::vector<ReplyTrial> reply_trials;
-  std::vector<Swap> swaps;        // the same holds for leaving out all of one holder's
+  std::vector<Swap> swaps;  // the same holds for leaving out all of one holder's
+  // The names of the replies on which this host's own injector made trials, whatever their coins.
+  std::vector<uint32_t> tried_replies;
   std::vector<CallTrace> traces;  // of the processes that the agent followed in this span
   std::vector<OtherTraffic> other;
   std::vector<UnixWrites> unix_writes;

@@ -212,7 +212,7 @@ Batch Decode(std::string_view bytes, bool for_analysis, std::vector<FlowCount>* 
   } else {
     batch.flows = DecodeFlows(flows);
   }
-  if (!for_analysis) {
+  if (outline == nullptr) {
     batch.replies = summary.header.format == BatchFormat::kRmb1
                         ? DecodeReplyTrials(head.Rows(head.reply_tables, summary.replies))
                         : DecodeReplyTables(head);

@@ -16,7 +16,7 @@ namespace ripplemap {
 // Throws Error if the batch is over a limit in batch.h. `more_flows` are added to its flows.
 std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> more_flows = {});
 Batch DecodeBatch(std::string_view bytes);
-// The same without its reply trials. If its sensor records requests, its flows are only counted.
+// The same, but if its sensor records requests, its flows are only counted.
 Batch DecodeForAnalysis(std::string_view bytes);
 
 struct RecordCounts {

@@ -66,6 +66,9 @@ class SpanBuilder {
     }
     for (const Batch& batch : batches_) {
       if (batch.header.source != Source::kExporter) result_.notes += batch.notes;
+      for (const ReplyRecord& reply : batch.replies) {
+        if (!reply.swap) result_.tried_replies.push_back(reply.name);
+      }
     }
     AddCensus();
     AddUncountedPools();

@@ -75,11 +75,8 @@ Finding JudgeTimers(const HoldGovernor::Verdict& timing, Micros longest) {
   if (permit.until == 0) return {kHolding, Verdict::kNo, permit.why_not, kRemedy};
   const std::string length =
       fmt::format("for up to {:g} ms", static_cast<double>(std::min(timing.room, longest)) / kMillisecond);
-  if (timing.room >= longest && timing.share >= 1) return {kHolding, Verdict::kYes, length, ""};
-  return {
-      kHolding, Verdict::kLimited,
-      fmt::format("{} and at {:.0f}% of the usual rate, since timers are late", length, 100 * timing.share),
-      kRemedy};
+  if (timing.room >= longest) return {kHolding, Verdict::kYes, length, ""};
+  return {kHolding, Verdict::kLimited, length + ", since timers are late", kRemedy};
 }
 
 std::vector<Finding> CheckHost(Micros timing) {
