@@ -91,7 +91,8 @@ class Chains : public testing::Test {
       if (call.carrier == Carrier::kNetwork) {
         Channel& calls = ChannelOf(span, false, call.callee, owner);
         ++calls.peers[HostOf(call.callee)].requests;
-        calls.requests.push_back({.at = now_ + call.called});
+        calls.requests.push_back(
+            {.at = now_ + call.called, .peer = static_cast<uint16_t>(HostOf(call.callee))});
         calls.replies.push_back(
             {.at = now_ + call.replied, .name = reply, .peer = static_cast<uint16_t>(HostOf(call.callee))});
       }
@@ -552,6 +553,21 @@ TEST_F(Chains, ACalleeIsNotIgnoredWhileOneOfItsRepliesComesInTime) {
 
 TEST_F(Chains, NorIsItWhileARareRequestWaitsForIt) {
   Run([&] { Happens(0.005) ? ServeAfter(200, kReleased) : ServeAndForget(1300, 0); });
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, NorWhileRequestsSitThroughARareCallOfNoRequest) {
+  int turn = 0;
+  const auto script = [&](Offset answered) {
+    ServeAndForget(1300, 0);
+    if (++turn % 50 != 0) return;
+    const Call batch = {.called = 20'000, .replied = 30'000, .listed = false};
+    Serve({.answered = answered, .calls = {batch}, .came = 15'000, .connection = 1});
+    for (const uint16_t port : {2, 3, 4}) Serve({.answered = answered, .came = 16'000, .connection = port});
+  };
+  Run([&] { script(17'000); }, 3);
+  EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore, .ignored = true}));
+  Run([&] { script(31'000); });
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
 }
 

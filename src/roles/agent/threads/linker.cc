@@ -242,8 +242,13 @@ void Linker::SendAnswer(Process& process, Socket& socket, const ThreadEvent& sen
     if (!socket.sent_last) reply.name = std::max<uint32_t>(next_name_++, 1);
     name = reply.name;
   }
-  Answer(process, socket, send, process.activity.Send(send), name);
-  if (socket.input && !IsAlert(send.bytes)) socket.input->request->last_answered = send.time;
+  const Step step = process.activity.Send(send);
+  Answer(process, socket, send, step, name);
+  if (IsAlert(send.bytes)) return;
+  if (socket.input) socket.input->request->last_answered = send.time;
+  // On a shared connection, as with HTTP/2, an answer may go on after later requests have come.
+  if (Request* linked = RequestOf(step.input); linked != nullptr && linked->socket == send.object)
+    linked->last_answered = send.time;
 }
 
 void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send) {

@@ -499,6 +499,22 @@ TEST_F(LinkerTest, AReplyIsIgnoredOnlyIfTheWholeAnswerCameFirst) {
   EXPECT_EQ(WitnessOf(kC), kIgnored);
 }
 
+TEST_F(LinkerTest, AnAnswerMayGoOnAfterItsConnectionsNextRequest) {
+  BeginInLoop();
+  Send(kMain, kClient);
+  Send(kMain, kB);
+  BeginInLoop();
+  Send(kMain, kClient);
+  Send(kMain, kC);
+  Loop();
+  Receive(kMain, kB);
+  Send(kMain, kClient);
+  Loop();
+  Receive(kMain, kC);
+  EXPECT_EQ(WitnessOf(kB), kUnknown);
+  EXPECT_EQ(WitnessOf(kC), kIgnored);
+}
+
 TEST_F(LinkerTest, TheCloseOfAConnectionMayBeTheLastPieceOfAnAnswer) {
   BeginInLoop();
   Send(kMain, kB);
