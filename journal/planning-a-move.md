@@ -57,7 +57,7 @@ Reading the code for what the range took for granted gave seven unit tests, all 
 | A caller bore at least a third of its even share of its callee's round trips | It uses a part of the callee that never crosses | The floor has only the entry point's own edges, less all calls that could have stayed on one side |
 | And at most three times that share | A small caller makes all of them | It may bear all, unless its `gain_high` rules that out |
 | A turn cost one round trip | With Nagle's algorithm, each piece of a message waits for an acknowledgement | The ceiling counts every message of both ends |
-| A queue added at most a half | The requests already queue | There is then no ceiling |
+| A queue added at most a half | The requests already queue | It may then add one and a half |
 | A quicker call beside a slower one counted whole | Six parallel calls with a *measured* gain of 1 still counted as six | It counts once for each request |
 
 The floor needs no pass over the graph any more. The calls of `gain_low` lie on one critical path, so they add up over the callees, nested or not.
@@ -67,3 +67,10 @@ So `ANewConnectionPaysForItsHandshakeAndItsLogin`, which expected a floor from a
 Without a gain nothing shows the order of calls. Bounding it by the caller's latency over the callee's would need the health of every edge above the cut, and says nothing where calls are quick. So both orders are worked out, and no one estimate is given where they differ by over twice. `blast-radius` does the same, and gives only its range.
 
 Which of these caused the bank's four misses is not known. No floor was above 0 there, so they were the ceiling's or the noise's.
+
+## On a quiet machine
+
+One run of the bank had ten moves, with a median error of 18%. The worst measurement was 2.2 times its estimate, and three ranges had a floor, which held.
+
+*Wrong guess:* that requests which already queue are rare, and deserve no ceiling. The bank's entry point counts as queueing at 25 ms a request, so none of the ten had one. It now allows for a worker that is three quarters busy. Its `gain_high` has the measured queue, but only multiplied with other allowances.
+Asked again of that run's saved map, all ten measurements lay in their ranges, with ceilings of 5.6 to 8.5 times the estimate. That rule was chosen after the run, and a saved map's range is the wider one.

@@ -242,6 +242,9 @@ void AddNotes(const Graph& graph, const ServiceSet& moved, const Cut& cut, pb::M
       "The range begins with the waits that are shown to pass a short delay on. A timeout may cut a long one "
       "short.");
   answer.add_notes(
+      "The ceiling assumes that queues add at most half of the delay again, or one and a half times it where "
+      "requests already queue.");
+  answer.add_notes(
       "A reply of over about 14 kB on a new connection takes further round trips, which are not counted.");
 }
 

@@ -164,11 +164,12 @@ TEST_F(MoveTest, WaitsThatMayStayOnOneSideAreNotInTheFloor) {
   EXPECT_THAT(Loss({"api", "db"}).least_ms(), testing::AllOf(testing::Gt(14), testing::Le(15)));
 }
 
-TEST_F(MoveTest, RequestsThatAlreadyQueueLeaveNoCeiling) {
+TEST_F(MoveTest, RequestsThatAlreadyQueueRaiseTheCeiling) {
   pb::Edge& depends = Call("api", "db", 50);
+  const double without = Loss({"db"}).most_ms();
   depends.clear_gain();
   depends.set_why_no_gain("its requests queue");
-  EXPECT_FALSE(Loss({"db"}).has_most_ms());
+  EXPECT_GT(Loss({"db"}).most_ms(), 1.5 * without);
 }
 
 TEST_F(MoveTest, EachPieceOfAReplyMayCostARoundTrip) {

@@ -13,6 +13,7 @@ using query::Graph;
 // These are fitted, to the shop of tests/stack. journal/planning-a-move.md has the runs.
 constexpr double kErrorOfCounts = 0.1;
 constexpr double kBusiestWorker = 0.5;
+constexpr double kBusiestWithQueue = 0.75;  // where requests are seen to queue already
 constexpr double kLeastShareOfOthers = 1.0 / 3;
 // With more requests open at a time, they may share a connection's turns by chance.
 constexpr double kRarelyOverlapping = 0.3;
@@ -302,17 +303,17 @@ std::vector<Trips> RoundTrips::Across(const query::ServiceSet& moved, double add
                 before.queues != now.queues;
     }
   }
-  // As if one worker sat through all of the round trips, by the formula for an M/D/1 queue.
-  const double busy = std::min(all * added_s, kBusiestWorker);
-  const double queued = 1 + busy / (2 * (1 - busy));
   for (const Sum& sum : sums) {
     Trips& each = trips[sum.id];
     each.guessed |= sum.requests.per_s == 0;
     for (double* figure : {&each.estimate, &each.abreast})
       *figure = sum.requests.per_s > 0 ? *figure / sum.requests.per_s : 0;
     const Interval by_gains = BoundsByGains(graph_, sum, arrivals, most);
+    // As if one worker sat through all of the round trips, by the formula for an M/D/1 queue.
+    const double busy = each.queues ? kBusiestWithQueue : std::min(all * added_s, kBusiestWorker);
+    const double queued = 1 + busy / (2 * (1 - busy));
     const double high = queued * std::min((each.range / sum.requests.range).high, by_gains.high);
-    each.range = {by_gains.low, each.queues ? Interval::kEndless : std::max(high, by_gains.low)};
+    each.range = {by_gains.low, std::max(high, by_gains.low)};
   }
   return trips;
 }

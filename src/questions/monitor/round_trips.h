@@ -28,7 +28,7 @@ struct Trips {
   double abreast = 0;   // and if they run side by side
   Interval range = Interval::Exactly(0);
   bool guessed = false;  // the estimate lacks some calls, whose rate is unknown
-  bool queues = false;   // requests on the way already wait for each other, so there is no upper end
+  bool queues = false;   // requests on the way already wait for each other
 };
 
 // The graph must outlive it.
