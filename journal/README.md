@@ -248,7 +248,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A host's address with its subnet's length admitted the subnet](bugs/allow-list-widens-address.md)
 - [Under Istio's ambient mode, every call was ztunnel's](bugs/ambient-mesh-calls-were-ztunnels.md)
 - [An exception in a background task ended its process, or was only logged](bugs/an-exception-in-a-task-ends-the-process.md)
-- [Four answers said more than they knew](bugs/answers-said-more-than-they-knew.md)
+- [Five answers said more than they knew](bugs/answers-said-more-than-they-knew.md)
 - [`init` never renewed the authorities](bugs/authority-never-renewed.md)
 - [The export for Backstage told of no gap](bugs/backstage-export-hides-gaps.md)
 - [The Backstage export gave services the wrong owners](bugs/backstage-owner-mangled.md)
@@ -562,6 +562,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
 - [The shipped Prometheus job paged for a missing leader](bugs/no-leader-alert-without-its-job.md)
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
+- ["No wait" for pairs that wait](bugs/no-wait-from-the-rows-alone.md)
 - [During an upgrade, `health` counted no connection that timed out](bugs/old-agents-timeouts-are-no-refusals.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
 - [A returning controller's old pause undid a resume](bugs/old-pause-undoes-resume.md)

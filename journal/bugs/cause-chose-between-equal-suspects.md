@@ -17,6 +17,11 @@ State: fixed
 
 The test with two consumers found a second fault: each one's stop counted as the other's reason to be idle, so nobody was named. A stop now starves a worker only if it is a sender's.
 
+**A slow backend of an HTTP/2 server** was missed altogether, as an independent tester (a model) found in 3 of 3 runs. Its calls had the records of a consumer's, and every change on those was dropped, since a consumer waits whenever there is no work.
+But an idle consumer's waits don't pile up. So such a call counts once half a window's requests, and at least 50, are unanswered. Short of that, its server is a rival of a caller that is itself in trouble. A proved wait would not have done as the test, since a worker may use one Redis for both.
+
+**On the shop,** once each: a frozen NATS named both from 27 s on, and its frozen consumer was named alone. A killed consumer came second to its broker, because a publisher that had missed a ping counted as another idle consumer. Only steady clients that have fallen idle count now.
+
 **Not done.** Timing calls over Unix sockets would settle the last row, but needs a clock read in the kernel for each write. The threads' links have those times only while a test follows the front.
 
 **Tests.** `CauseTest.AStoppedWorkerAndItsSilentQueueAreBothNamed`, `AQueueComesFirstIfSeveralOfItsWorkersStop` and `ASlowFrontIsNamedWithAllThatItCallsOverUnixSockets`, which all failed before. The first replaces a test that demanded the old first line.

@@ -27,7 +27,7 @@ using query::Graph;
 constexpr size_t kNamesShown = 5;
 constexpr int kMostPathsSought = 10;
 constexpr size_t kMostWeighed = 100;  // culprits
-constexpr int kMostUnixSteps = 3;
+constexpr int kMostHiddenSteps = 3;
 
 std::string FirstOf(const std::vector<std::string>& names) {
   return query::FirstOf(names, names.size(), kNamesShown);
@@ -123,8 +123,17 @@ bool GivesNoWork(const Graph& graph, const ChangedEdge& edge) {
          change.now().replies() < change.usual().replies() / 2;
 }
 
+// Whether a fault of its server could hold up its caller, and leave no change that counts.
+bool MayHideFault(const Graph& graph, const ChangedEdge& edge) {
+  const pb::Change& change = edge.change();
+  const query::Call* step = FindStep(graph, edge.caller(), edge.callee());
+  if (step != nullptr && step->no_delay) return false;
+  if (change.unix_socket()) return IsSteady(change) || Messages(change.now()) > 0;
+  return change.kind() >= pb::Change::SLOW && !change.slight() && MayAwaitWork(graph, edge);
+}
+
 // Adds the services that the records can't tell from a culprit. A frozen broker and its frozen consumer both
-// just fall silent, and calls over Unix sockets are not timed.
+// just fall silent, calls over Unix sockets are not timed, and a slow call may be one that awaits work.
 class Rivals {
  public:
   Rivals(Control& control, const Graph& graph) : control_(control), graph_(graph) {}
@@ -133,14 +142,14 @@ class Rivals {
     std::vector<ServiceId> suspects;
     for (size_t i = 0; i < std::min(culprits.size(), kMostWeighed); ++i)
       suspects.push_back(culprits[i].service);
-    for (int step = 0; step < kMostUnixSteps; ++step) suspects = Fetch(suspects);
+    for (int step = 0; step < kMostHiddenSteps; ++step) suspects = Fetch(suspects);
     std::vector<Culprit> all;
     for (const Culprit& culprit : culprits) named_.insert(culprit.service);
     for (Culprit& culprit : culprits) {
       if (culprit.kind == pb::Change::STOPPED) {
         AddBrokers(std::move(culprit), all);
       } else {
-        AddUnixServers(std::move(culprit), all);
+        AddHiddenServers(std::move(culprit), all);
       }
     }
     return all;
@@ -164,9 +173,11 @@ class Rivals {
       if (edge.caller() == edge.callee()) continue;
       if (asked.contains(edge.callee())) {
         edges_[edge.callee()].answers |= change.now().replies() > change.usual().replies() / 2;
-        edges_[edge.callee()].idle_clients += GivesNoWork(graph_, edge) ? 1 : 0;
+        edges_[edge.callee()].idle_clients +=
+            GivesNoWork(graph_, edge) && IsSteady(change) && IsIdle(change) ? 1 : 0;
       }
-      if (!asked.contains(edge.caller()) || !(change.unix_socket() || GivesNoWork(graph_, edge))) continue;
+      if (!asked.contains(edge.caller()) || !(MayHideFault(graph_, edge) || GivesNoWork(graph_, edge)))
+        continue;
       edges_[edge.caller()].out.push_back(edge);
       servers.push_back(edge.callee());
     }
@@ -221,19 +232,21 @@ class Rivals {
     AddTied(std::move(tied), leader, "It gets no work from {}, and either may have stopped", all);
   }
 
-  void AddUnixServers(Culprit culprit, std::vector<Culprit>& all) {
+  void AddHiddenServers(Culprit culprit, std::vector<Culprit>& all) {
     std::vector<Culprit> tied = {std::move(culprit)};
+    bool all_unix = true;
     for (size_t next = 0; next < tied.size() && tied[0].kind != pb::Change::REFUSED; ++next) {
       for (const ChangedEdge& edge : EdgesOf(tied[next].service).out) {
-        const pb::Change& change = edge.change();
-        const query::Call* step = FindStep(graph_, edge.caller(), edge.callee());
-        if (change.unix_socket() && (IsSteady(change) || Messages(change.now()) > 0) &&
-            (step == nullptr || !step->no_delay) &&
-            std::ranges::count(tied, edge.callee(), &Culprit::service) == 0)
-          tied.push_back(Below(tied[next], edge.callee()));
+        if (!MayHideFault(graph_, edge) || std::ranges::count(tied, edge.callee(), &Culprit::service) > 0)
+          continue;
+        tied.push_back(Below(tied[next], edge.callee()));
+        all_unix &= edge.change().unix_socket();
       }
     }
-    AddTied(std::move(tied), 0, "The calls to {} go over Unix sockets, and are not timed", all);
+    AddTied(std::move(tied), 0,
+            all_unix ? "The calls to {} go over Unix sockets, and are not timed"
+                     : "The calls to {} may hold it up, or may only be waiting for work",
+            all);
   }
 
   Control& control_;

@@ -26,6 +26,7 @@ constexpr double kMostStopped = 0.1;  // of its usual calls
 constexpr int kMostUnchangedSteps = 2;
 constexpr size_t kMostSearched = 500;
 constexpr Micros kSameOnset = 3 * kWindow;
+constexpr double kMostIdleConsumers = 50;
 constexpr float kPushesForEach = 5;  // of a subscriber's own messages
 
 struct LedByServers {
@@ -40,6 +41,10 @@ struct LedByServers {
 
   absl::flat_hash_set<std::pair<ServiceId, ServiceId>> pairs;
 };
+
+bool IsLedByServer(const query::Graph& graph, const ChangedEdge& edge) {
+  return graph.Derived<LedByServers>().pairs.contains(std::pair(edge.caller(), edge.callee()));
+}
 
 bool IsFromService(const ChangedEdge* edge) { return edge->caller() < kOutsideClients; }
 bool IsConfirmed(const ChangedEdge* edge) { return edge->change().windows() >= kWindowsToConfirm; }
@@ -97,8 +102,11 @@ const query::Call* FindStep(const query::Graph& graph, ServiceId from, ServiceId
   return found == steps.end() ? nullptr : &*found;
 }
 
-bool IsLedByServer(const query::Graph& graph, const ChangedEdge& edge) {
-  return graph.Derived<LedByServers>().pairs.contains(std::pair(edge.caller(), edge.callee()));
+bool MayAwaitWork(const query::Graph& graph, const ChangedEdge& edge) {
+  const pb::Change& change = edge.change();
+  const bool piles_up = Waiting(change.now()) + change.now().unanswered() >=
+                        std::max<double>(change.usual().requests() / 2, kMostIdleConsumers);
+  return IsLedByServer(graph, edge) && !piles_up;
 }
 
 bool IsFedByServer(const query::Graph& graph, const ChangedEdge& edge) {
@@ -116,7 +124,7 @@ CauseSearch::CauseSearch(const query::Graph& graph, const pb::HealthCounts& chan
     if (kind == pb::Change::NONE || (refusing.contains(edge.caller()) && MayBeCallersDeath(edge.change())))
       continue;
     const bool stopped = kind == pb::Change::STOPPED;
-    if (!stopped && kind != pb::Change::REFUSED && IsLedByServer(graph, edge)) continue;
+    if (!stopped && kind != pb::Change::REFUSED && MayAwaitWork(graph, edge)) continue;
     (nodes_[edge.callee()].*(stopped ? &Node::stopped_into : &Node::into)).push_back(&edge);
     if (IsFromService(&edge) && edge.caller() != edge.callee())
       (nodes_[edge.caller()].*(stopped ? &Node::stopped_out : &Node::out)).push_back(&edge);

@@ -40,11 +40,11 @@ struct Culprit {
 // Null if the map has no such step.
 const query::Call* FindStep(const query::Graph& graph, ServiceId from, ServiceId to);
 
-// Whether the client waits for its server's word and then acts, as a consumer does. Such a call looks slow or
-// unanswered whenever the server has less to say.
-bool IsLedByServer(const query::Graph& graph, const ChangedEdge& edge);
-
-// The same, or a subscriber's, which sends far fewer messages than it gets.
+// Whether the client seems to wait for its server's word and then act, as a consumer does. Such a call looks
+// slow or unanswered whenever the server has less to say. A client with slow queries can seem so too, but
+// only its requests pile up.
+bool MayAwaitWork(const query::Graph& graph, const ChangedEdge& edge);
+// Whether the call is a consumer's, or a subscriber's, which sends far fewer messages than it gets.
 bool IsFedByServer(const query::Graph& graph, const ChangedEdge& edge);
 
 // The arguments must outlive it and its results, and have only services that the graph can name.

@@ -227,6 +227,27 @@ TEST_F(CauseTest, AQueueComesFirstIfSeveralOfItsWorkersStop) {
   EXPECT_THAT(Named(), ElementsAre("queue", "worker", "batch"));
 }
 
+TEST_F(CauseTest, APublisherThatMissesAPingIsNoStoppedWorker) {
+  Edge("batch", "queue", kStopped).mutable_usual()->set_replies(1000);
+  Edge("worker", "queue").mutable_usual()->set_replies(0.1);
+  EXPECT_THAT(Named(), ElementsAre("batch", "queue"));
+}
+
+TEST_F(CauseTest, ACallThatLooksLikeAConsumersCountsIfItsRequestsPileUp) {
+  pb::Exchanges& now = *Edge("worker", "queue", kUnanswered).mutable_now();
+  now.add_waiting(8);
+  EXPECT_THAT(Named(), IsEmpty()) << "its eight threads may have run out of work";
+  now.set_waiting(0, 500);
+  EXPECT_THAT(Named(), ElementsAre("queue"));
+}
+
+TEST_F(CauseTest, ATroubledServiceIsNamedWithTheServerThatItMayOnlyAwaitWorkFrom) {
+  Slow("", "worker", 100);
+  Slow("worker", "queue", 100);
+  EXPECT_THAT(Named(), ElementsAre("worker", "queue"));
+  EXPECT_THAT(Ask().summary(0), HasSubstr("can't tell"));
+}
+
 TEST_F(CauseTest, ASlowFrontIsNamedWithAllThatItCallsOverUnixSockets) {
   Slow("", "web", 100);
   Edge("web", "api").set_unix_socket(true);

@@ -16,7 +16,8 @@ ServiceSet Reach(const Graph& graph, std::span<const ServiceId> starts, Towards 
                  const std::function<bool(const Call&)>& passes);
 std::vector<ServiceId> MembersOf(const Graph& graph, const ServiceSet& set);
 
-// The shortest chain of calls that stand at least so well, with both its ends. Empty if there is none.
+// The shortest chain of calls that stand at least so well, with both its ends. Empty if there is none. If
+// some chain has only services that call `to` or are shown to wait for it, it is the shortest of those.
 std::vector<ServiceId> ShortestCallPath(const Graph& graph, ServiceId from, ServiceId to, Standing weakest);
 
 }  // namespace ripplemap::query

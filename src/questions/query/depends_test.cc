@@ -105,6 +105,19 @@ TEST(Depends, AGainThatIsNotShownIsMarkedAsAGuess) {
             "~1 (up to 1.3)");
 }
 
+TEST(Depends, ItsPathGoesThroughTheServicesThatWaitToo) {
+  pb::Map map;
+  for (const char* middle : {"a", "b"}) {
+    AddEdge(map, "gate", middle);
+    AddEdge(map, middle, "proxy");
+  }
+  AddEdge(map, "proxy", "store");
+  for (const char* caller : {"gate", "b"}) AddEdge(map, caller, "store", "depends");
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "store");
+  EXPECT_THAT(std::ranges::find(answer.affected(), "gate", &pb::BlastRadius::Hit::service)->path(),
+              testing::ElementsAre("gate", "b", "proxy", "store"));
+}
+
 TEST(Depends, HasChangedOnlyIfTheIntervalsPart) {
   const Graph before = GraphOf(ChainWithGain(1));
   EXPECT_EQ(FindDiff(before, GraphOf(ChainWithGain(1.4)), 10).change_count(), 0);
