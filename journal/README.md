@@ -413,6 +413,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A peer's word that a run was finished hid flows that it had never seen](bugs/finished-run-hides-later-batches.md)
 - [A crashed collector's waiting flows were filed by a later catalog](bugs/finished-run-takes-a-later-catalog.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
+- [Two floors of the witnesses' test were at their means](bugs/floors-of-witnesses-at-their-means.md)
 - [Flow records gave a false `depends` beside traffic that they don't time](bugs/flow-records-beside-untimed-traffic.md)
 - [Flow records give `depends` for a call that nobody awaits](bugs/flows-give-an-unawaited-call-a-dependency.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)

@@ -32,6 +32,8 @@ WORK = [
 ]
 BESIDE = [Cell("beside-10", "beside", 10, 20)]
 PAD = Cell("padded", "pad", 0, 25, awaited="B")
+# As many requests at once as in busy-5, but their handlers seldom contend for an interpreter's lock.
+NAPS = Cell("busy-nap-5", "nap", 5, 50, (20, 60), (20, 60))
 TRUE = WAITS + WORK + BESIDE
 
 
@@ -97,7 +99,7 @@ RUNTIMES = {
     "go-http": Runtime(["./server http"], TRUE + no_wait("forget timer compute"), GO_BUILD),
     "go-direct": Runtime(["./server direct"], TRUE + no_wait("forget timer") + SLACK, GO_BUILD),
     "grpc": Runtime(["./server grpc-server", "./server grpc-client"], TRUE, GO_BUILD),
-    "gunicorn": Runtime([GUNICORN], TRUE + no_wait("forget timer")),
+    "gunicorn": Runtime([GUNICORN], [*TRUE, NAPS, *no_wait("forget timer")]),
     "gunicorn-tls": Runtime([f"env CALL_BY_TLS=1 {GUNICORN}"], WAITS),
     "gunicorn-grpc": Runtime(
         ["./server grpc-server", f"env CALL_BY_GRPC=1 {GUNICORN}"], WAITS + WORK, GO_BUILD

@@ -8,12 +8,10 @@ from pathlib import Path
 import lab
 from lab import LINKED, RELEASED, Score
 
-SECONDS = 3
 
-
-def play(runtime: str, cells: str) -> dict[str, Score]:
+def play(runtime: str, cells: str, seconds: int) -> dict[str, Score]:
     with tempfile.TemporaryDirectory() as out:
-        options = ["--cells", cells, "--seconds", SECONDS]
+        options = ["--cells", cells, "--seconds", seconds]
         lab.run(sys.executable, "-B", lab.__file__, "record", out, runtime, *options)
         scores = [lab.score(truth) for truth in Path(out).glob("*.truth")]
     return {score.cell.name: score for score in scores}
@@ -21,11 +19,11 @@ def play(runtime: str, cells: str) -> dict[str, Score]:
 
 class WitnessesTest(unittest.TestCase):
     def check(
-        self, runtime: str, least: dict[str, float], false: str = "", callees: str = "B C"
+        self, runtime: str, least: dict[str, float], false: str = "", callees: str = "B C", seconds: int = 3
     ) -> dict[str, Score]:
         """`least` has the share of calls that each true cell must have released."""
         false_cells = [f"false-{mode}" for mode in false.split()]
-        scores = play(runtime, f"^({'|'.join([*least, *false_cells])})$")
+        scores = play(runtime, f"^({'|'.join([*least, *false_cells])})$", seconds)
         for name, share in least.items():
             for callee in callees.split():
                 self.assertGreaterEqual(scores[name].share(callee, RELEASED), share, (name, callee))
@@ -39,12 +37,14 @@ class WitnessesTest(unittest.TestCase):
         return scores
 
     def test_python_threads(self) -> None:
-        scores = self.check("gunicorn", {"busy-5": 0.6, "nap-20": 0.4, "parallel-5": 0.05}, "timer", "B")
+        # A wait for the interpreter's lock is a timer of 5 ms. The slower the machine, the more busy-5 has.
+        least = {"busy-nap-5": 0.6, "busy-5": 0.25, "nap-20": 0.4, "parallel-5": 0.05}
+        scores = self.check("gunicorn", least, "timer", "B", seconds=5)
         # The service has a timer every 100 ms, which is due before half of these answers.
-        for name, share in {"busy-5": 0.3, "nap-20": 0.4, "parallel-5": 0.05}.items():
+        for name, share in (least | {"busy-nap-5": 0.3, "busy-5": 0.15}).items():
             self.assertGreaterEqual(scores[name].share("C", RELEASED), share, name)
-        for name in ("busy-5", "nap-20"):
-            self.assertGreaterEqual(min(map(scores[name].untimed_share, "BC")), 0.6, name)
+        for name in ("busy-nap-5", "busy-5", "nap-20"):
+            self.assertGreaterEqual(min(map(scores[name].untimed_share, "BC")), 0.7, name)
 
     def test_java_with_a_client_whose_own_threads_read(self) -> None:
         self.check("java-sync", {"light-20": 0.1}, "timer single any")
@@ -72,7 +72,8 @@ class WitnessesTest(unittest.TestCase):
         self.check("timerfd", {}, "timer")
 
     def test_both_ends_of_a_unix_socket(self) -> None:
-        self.check("php-fpm", {"light-20": 0.5}, callees="B C inner")
+        # Each of the 16 workers may have a timer that was not seen, until its first request of these 108.
+        self.check("php-fpm", {"light-20": 0.77}, callees="B C inner", seconds=9)
 
     def test_a_consumer(self) -> None:
         self.check("consumer", {"light-0": 0.4})
