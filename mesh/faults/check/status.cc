@@ -1,4 +1,6 @@
 // The status must say what is paused or refused.
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <set>
 
@@ -91,6 +93,18 @@ std::multiset<Micros> OverrunsCounted(const std::string& host, const History& ev
   return counted;
 }
 
+size_t CountStoppedByStalls(const History& events) {
+  std::set<std::string> hosts;
+  for (const Event& event : EventsOf(events, Event::kStatus)) {
+    for (const Status::Problem& problem : event.status().problems()) {
+      if (absl::StrContains(problem.reason(), "timers run too late") ||
+          absl::StrContains(problem.reason(), "resting"))
+        hosts.insert(problem.hosts().begin(), problem.hosts().end());
+    }
+  }
+  return hosts.size();
+}
+
 void CheckRest(const history::Hold& overrun, Micros end, const History& events, Finding& finding) {
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const history::Hold& hold = event.hold();
@@ -106,6 +120,7 @@ void CheckRest(const history::Hold& overrun, Micros end, const History& events, 
 
 void CheckOverrunsShown(const History& events, Finding& finding) {
   const Nodes nodes = NodesOf(events);
+  finding.counts[kStoppedByStalls] = CountStoppedByStalls(events);
   std::map<std::string, std::multiset<Micros>> unclaimed;
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const history::Hold& hold = event.hold();

@@ -18,6 +18,8 @@ inline constexpr std::array kPromiseNames = {"budget",   "failed injector", "dur
 
 // The one count that is pooled by its maximum.
 inline constexpr const char* kLongestHoldSeen = "longest hold, in us";
+// Those that any status showed as resting, or as refused for late timers.
+inline constexpr const char* kStoppedByStalls = "hosts that stalls stopped";
 
 struct Finding {
   std::vector<std::string> breaches;                 // the first of each kind, and then the rest
