@@ -410,6 +410,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One controller's fast clock leaves nodes with certificates that have not begun](bugs/fast-clock-renews-into-future.md)
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [The fault checker passed a cluster that stood still during one machine's fault](bugs/fault-checker-misses-a-standstill.md)
+- [Both short fault tests failed in CI, probably with no breach](bugs/fault-tests-need-holds.md)
 - [A peer's word that a run was finished hid flows that it had never seen](bugs/finished-run-hides-later-batches.md)
 - [A crashed collector's waiting flows were filed by a later catalog](bugs/finished-run-takes-a-later-catalog.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)

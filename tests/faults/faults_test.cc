@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
+#include <sched.h>
 
+#include "mesh/audit/timer_probe.h"
 #include "mesh/faults/trial/trial.h"
+#include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/process.h"
 #include "tests/main/run_folder.h"
@@ -10,8 +13,36 @@ namespace {
 
 using Count = std::pair<Promise, std::string>;
 
+// The share of the CPUs' time, over some seconds, that went in stalls long enough to stretch a hold beyond 5
+// ms.
+double MeasureStalls() {
+  constexpr Micros kLength = 5 * ripplemap::kSecond;
+  constexpr Micros kHarmless = 2 * ripplemap::kMillisecond;
+  TimerProbe probe;
+  ripplemap::SleepFor(kLength);
+  Micros stalled = 0;
+  for (const Stall& stall : probe.Finish()) {
+    if (stall.until - stall.from > kHarmless) stalled += stall.until - stall.from;
+  }
+  cpu_set_t cpus{};
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  return static_cast<double>(stalled) / static_cast<double>(kLength * CPU_COUNT(&cpus));
+}
+
+// On a machine that stalls often, agents must refuse to hold, and the run would have no hold to judge. If the
+// machine never calms down, the run is made and judged all the same. See
+// journal/bugs/fault-tests-need-holds.md.
+void AwaitFewStalls() {
+  constexpr double kFew = 0.03;
+  const Micros limit = Now() + 5 * ripplemap::kMinute;
+  double share = MeasureStalls();
+  while (share > kFew && Now() < limit) share = MeasureStalls();
+  std::cout << fmt::format("Before the run, stalls took {:.1f}% of the CPUs' time.\n", 100 * share);
+}
+
 // Expects that every promise is kept, unless this machine stalled, and that none of the counts is zero.
 void ExpectKept(std::vector<std::string> options, const std::vector<Count>& counts) {
+  AwaitFewStalls();
   const ripplemap::RunFolder out;
   // It throws, quoting the verdict and its summary last, unless the command exits with 0, or with 3 for
   // stalls.
@@ -23,8 +54,11 @@ void ExpectKept(std::vector<std::string> options, const std::vector<Count>& coun
   Verdict verdict = CheckFolder(out.path());
   EXPECT_FALSE(verdict.faults.empty());
   EXPECT_GT(verdict.findings[kVersions].counts["versions"], 1);
-  for (const auto& [promise, what] : counts)
-    EXPECT_GT(verdict.findings[promise].counts[what], 0) << "The run had no " << what;
+  for (const auto& [promise, what] : counts) {
+    EXPECT_GT(verdict.findings[promise].counts[what], 0)
+        << fmt::format("The run had no {}. Stalls stopped {} hosts from holding.", what,
+                       verdict.findings[kBudget].counts[kStoppedByStalls]);
+  }
 }
 
 TEST(Faults, EveryPromiseHoldsInAShortSeededRun) {
