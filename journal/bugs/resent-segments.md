@@ -156,3 +156,7 @@ So resends come by the dozen once the CPU is too slow for the clients' queue. Th
 The excuse for a reply's FIN was one case of a rule that the audit now applies whole. It reads the clients' acknowledgements at their end of the wire. If a reply's first copy had come and was not yet acknowledged, the agent's host had nothing to lose or keep.
 Otherwise the host had the acknowledgement, or a client's own segment. It is then blamed unless the resend followed within 1.5 ms, or a stall took half of the wait. Any resend beside a hold still fails, and so does any with several CPUs.
 With a firewall that dropped one request, or one acknowledgement in 10,000, the test failed in four runs of four. It no longer notices an agent that only starves the clients of their CPU, which it couldn't tell from a slow machine.
+It then passed 12 runs of 12 on a crowded machine, and 23 of 23 beside a real-time thread that took 9 to 60% of its CPU. With two thirds taken it passed 3 of 5.
+One of those failures had 182 excused resends and one of a held reply, beside a stall of 4.6 ms, which is the known issue. In the other, a hold overran and the agent rested for longer than the test waits.
+
+**`LockWatch` stays.** Beside other labs, others kept the lock for 2.2 and 4.8 s in 2 of 12 runs of `StartsAndStopsTest`, and only those runs had failed requests. A control would have to keep the whole machine's lock for seconds, so it still has none.
