@@ -186,6 +186,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
+- [A service's rates are near 0 just after it gets its name back](bugs/rate-is-low-after-a-name-returns.md)
 - [The test with softflowd no longer proves all three `drives` in time](bugs/softflowd-test-misses-a-drives.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 
