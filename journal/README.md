@@ -232,6 +232,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A held call delays any of its caller's open requests](bugs/a-held-call-delays-any-open-request.md)
 - [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
 - [A port that was used again passed for a pool](bugs/a-reused-port-passes-for-a-pool.md)
+- [A busy chain's holds were mostly thrown away](bugs/a-sample-of-ways-wasted-holds.md)
 - [A tunnel's nameless calls spared every service on its host](bugs/a-tunnel-spares-every-service.md)
 - [A span that was sealed whole had one connection too many](bugs/a-whole-span-has-a-connection-too-many.md)
 - [A command with a letter outside ASCII never matched](bugs/accented-command-never-matched.md)

@@ -68,6 +68,26 @@ The first and the last are limits of the promise, and no market can lift them.
   But pacing may thin too much where one release in 100 is late. One overrun an hour was fitted only to the simulator's stalls.
 - A simulated mesh of 100 services with 250,000 requests a second and no stalls had 26% of its strong pairs after five minutes, against 38% before. The seeds differed, and the stricter proof came in between. The caps on dear wishes also apply to calm hosts, and may be the cause.
 
+## Pacing was taken out
+
+Pacing bought no recall, and on real machines with late timers it could cut a slow test to 1/256 before any hold had overrun. Now nothing is thinned until one has.
+The rules that yield then get a share in inverse proportion to the rest that the next overrun would bring: a quarter, a sixteenth, and so on. The others are never thinned.
+
+The new rows also [relay every way with a trial](bugs/a-sample-of-ways-wasted-holds.md). Each is one run, and none had a false claim.
+
+| | strong `depends` | all `depends` | `calls` | holds | overruns | at rest |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15 minutes of M, with pacing | 84 | 259 | 338 | 33,300 | 45 | 10% |
+| **Without it** | 83 | 255 | 337 | 31,700 | 69 | 17% |
+| *And waits ask to end in 40 s, not 10* | 84 | 257 | 335 | 33,800 | 62 | 14% |
+| *And calls in 20 s* | 87 | 260 | 341 | 36,500 | 58 | 13% |
+| 5 minutes of the busy mesh above (seed 811), before | 51 | 90 | 217 | 123,400 | 0 | 0 |
+| **Now** | 55 | 94 | 215 | 120,800 | 0 | 0 |
+| *With eight times the cap on dear tests, and twice that on chains* | 55 | 95 | 218 | 149,400 | 0 | 0 |
+
+So the simulator shows no gain in recall, and half as many overruns again. They stay under those of [0.5.0's engine](simulator-with-stalls.md): 82 against 115 in 20 minutes of M, and 13 to 16 against 18 on the small mesh.
+The caps are not what the busy mesh lost. Its 209 strong pairs are still at 26%, and the cause is not known.
+
 ## Not done
 
 - One busy pooled connection still earns ten requests a second at most, since packets don't show where a request ends. `why` names the setting that lifts this.

@@ -84,7 +84,7 @@ TEST_F(PacketTest, NoTrialWithoutALeaseOrARuleOrForAnOddPacketOrASparedClient) {
 
 TEST_F(PacketTest, AHostWithLateTimersDropsTheTrialsThatYieldFirst) {
   AllowHolds(1, 0);
-  path_.datapath().SetShares(1, 0);
+  path_.datapath().SetSpareShare(0);
   path_.Receive(NewRequest());
   EXPECT_EQ(path_.instance().trials, 1U);
   pb::HostPlan plan = Rig::Plan(1, 0);

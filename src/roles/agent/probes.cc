@@ -17,7 +17,7 @@ void TimeTheLine(HoldGovernor& governor, HoldWatchdog& watchdog, Datapath& datap
   governor.EndPeriod();
   watchdog.SetKeepAwake(governor.verdict().keep_awake);
   datapath.SetRoom(governor.verdict().room);
-  datapath.SetShares(1, governor.verdict().spare_share);
+  datapath.SetSpareShare(governor.verdict().spare_share);
   SendProbe(datapath.programs());
 }
 

@@ -74,7 +74,7 @@ Datapath::Datapath(const Options& options)
   line_.Open(programs_.entries());
   programs_.control().longest_hold_us = LongestBearableHold();
   programs_.control().spares_loopback = options.ignored_interfaces.contains("lo") ? 1 : 0;
-  SetShares(1, 1);
+  SetSpareShare(1);
   programs_.control().attached_us = MonotonicNow() + kHour;
   interfaces_.Refresh();
   programs_.control().attached_us = MonotonicNow();

@@ -46,9 +46,8 @@ class Datapath {
   void RenewLease(Micros until);
   // As Injector::room_us.
   void SetRoom(Micros room) { programs_.control().room_us = room; }
-  // As in HoldGovernor::Verdict. Both are 1 at first.
-  void SetShares(double share, double spare_share) {
-    programs_.control().trial_share = static_cast<uint32_t>(share * int{kTrialChanceScale});
+  // As in HoldGovernor::Verdict. It is 1 at first.
+  void SetSpareShare(double spare_share) {
     programs_.control().spare_share = static_cast<uint32_t>(spare_share * int{kTrialChanceScale});
   }
 

@@ -269,7 +269,7 @@ __noinline int PrepareMoment(struct Visit* visit, const struct Flow* flow, struc
   if (!instance || !rule || visit->swap_turn < rule->first_turn) return false;
   moment->rule = *rule;
   visit->budget_ppm = Least(rule->budget_ppm, kBudgetMaxPpm);
-  moment->rule.share = rule->yields ? control.spare_share : control.trial_share;
+  moment->rule.share = rule->yields ? control.spare_share : kTrialChanceScale;
   if (flow->overlap > 0 || flow->http2)
     moment->rule.longest_hold_us = Least(rule->longest_hold_us, kOverlappedHoldUs);
   moment->cost = CostOfMark(visit);

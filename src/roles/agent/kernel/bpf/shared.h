@@ -141,8 +141,7 @@ struct Control {
   uint32_t holds_calls;      // some plan has had listeners that are other hosts'
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;
-  uint32_t trial_share;  // as in HoldGovernor::Verdict, like the next, in 1/65536
-  uint32_t spare_share;
+  uint32_t spare_share;  // as in HoldGovernor::Verdict, in 1/65536
   uint32_t has_containers;
   uint32_t has_masters;  // some interface is the port of a bridge, a switch, a VRF or the like
   uint32_t spares_loopback;
