@@ -187,7 +187,6 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
 - [A service's rates are near 0 just after it gets its name back](bugs/rate-is-low-after-a-name-returns.md)
-- [The test with softflowd no longer proves all three `drives` in time](bugs/softflowd-test-misses-a-drives.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 
 ## Partly fixed
@@ -745,6 +744,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
 - [A collector's small files could be torn, or read as zero](bugs/small-files-overwritten-in-place.md)
 - [A program's own socket pair was taken for a call](bugs/socket-pair-taken-for-a-call.md)
+- [The tests with softflowd ran out of time on a machine that stalls](bugs/softflowd-test-misses-a-drives.md)
 - [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
 - [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)

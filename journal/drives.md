@@ -167,3 +167,19 @@ The analyzers took 22 s of CPU for 65 million simulated records with swaps in fo
 
 Real runs on the same day showed little, since the hypervisor took a quarter to a third of the machine, and agents rightly refused to hold. Two runs of the demo with softflowd proved nothing, and two fault runs with `--no-agent` had no hold and broke the rule of recovery.
 Before that, `ripplemesh machines` on 17 namespaces kept every promise through a cut, with six of ten hosts on softflowd and wrong clocks. It proved 2 `drives` in four minutes. An agent that only injects can't name a call's process, so it holds no calls to a host with no agent.
+
+## Faster holds for short tests
+
+[The tests with softflowd](bugs/softflowd-test-misses-a-drives.md) showed that a proof of 40 holds could take 85 s. So a test that needs at most 150 now gets two a second, and the odds come from the requests that can be held.
+Holds go on for some 20 s after the one that ends a test, so a faster pace would waste more than the test takes.
+
+Each run is an hour of a mesh of the same shape as above. Nothing was chosen on the seeds 6101 to 6104.
+
+| seeds | build | due calls driven | holds, in thousands | overruns | false claims |
+| --- | --- | --- | --- | --- | --- |
+| 1, 2, 3 | Before | 143, 113, 184 | 73 | 152 | 0 of 531 |
+| | After | 141, 112, 197 | 75 | 127 | 0 of 537 |
+| 6101 to 6104 | Before | 61%, 64%, 59%, 65% | 102 | 150 | 0 of 806 |
+| | After, and without the governor's pacing | 62%, 64%, 56%, 61% | 100 | 206 | 0 of 782 |
+
+So recall after an hour is the same, and these four meshes are only easier than 101 to 104. Seed 2 has 39%. With `--placebo`, 30 minutes of seed 6101 made no claim from 26,000 holds.

@@ -1,13 +1,33 @@
-# The test with softflowd no longer proves all three `drives` in time
+# The tests with softflowd ran out of time on a machine that stalls
 
-State: open
+State: fixed
 
-`Softflowd.ItsRecordsListEveryCallAndProveDrivesButNameNoCaller` passed at 581792f2, in about 150 s of its 300. Since 5ffc30aa it has failed six runs of seven, some of them on a calm machine, and the seventh took 214 s.
-`auth users` is missing in each failure, and sometimes others. No claim was false. `auth` shares its host with `orders`, which is one of its clients.
+`Softflowd.ItsRecordsListEveryCallAndProveDrivesButNameNoCaller` failed six runs of seven, always without `auth users`. In CI, `CallersHoldForAHostWithNoAgentAndItsDedicationMakesACall` failed too. Each has 300 s. No claim was false.
 
-**Tried, with no effect.** We gave tests of up to 500 holds the quicker pace, and kept that. We also put back the tests of `drives` as they were before f7886089, for two runs.
+## Wrong guesses
 
-`ripplemesh run tests/exports/mesh.json --softflowd --seconds 170` on four builds side by side proved one `drives` at 581792f2, none at 4d68a5f3, two at 898247fa and three at 177ae9dc, and never `auth users`. So the test may always have been near its limit.
+We took it for a regression since 581792f2, bisected, and put back older tests of `drives`, with no effect. We also suspected weak evidence.
+A log of each span's trials showed that a hold gives 0.3 to 0.5 nats, near the coin's limit of 0.69, so a proof takes 25 to 50 holds. With few stalls, the unchanged tests passed four runs of four.
 
-**Not yet tried.** The governor's pacing (063aa37f), the cap on pairs and the ration (0a61da4c and decba43c), and the exporters' later start (4ddb77ab) all came in between. Bisect those.
-The demo with softflowd also proved nothing in two runs on a starved machine, where it had proved three calls.
+## The causes
+
+The first holds come after 40 s, since an exporter's span is read 17 s after it begins, and a law needs one round of reports. The last hold is read 17 s later. Rests of 30 s and 120 s, and the times when a host's timers are too late, can take most of what is left.
+
+- **Holds came slowly, even for the shortest tests.** Each instance asked for one a second. A test that needs at most 150 now asks for two.
+- **`auth` got only 0.55 a second.** Its odds came from the rate of all its connections, but those from `orders`, on its own host, are never held. It needed up to 85 s in which its host could hold, and the overruns of `orders` rested it too. The rate now comes from the holders' reports, once there are any.
+- **A dedicated host's `calls` waited for the review of claims,** which runs every two minutes. In one run it came 120 s after its `drives`. It is now published in the same round.
+
+## Results
+
+These are the seconds of traffic until each test had what it wanted. The old and the new tests ran side by side, all four on four cores. The stalls were those of `tests/stack/stalls.py`, but on all cores at once. Six a second are about as bad as the virtual machines that we have used.
+
+| stalls a second | first test, before | after | second test, before | after |
+| --- | --- | --- | --- | --- |
+| 20 | 157 | 117 | 107 | 92 |
+| 20 | 167 | 92 | 108 | 62 |
+| 30 | 207 | 87 | 232 | 67 |
+| 60 | 127 | 167 | failed | 107 |
+
+In all but the first row, the new build also lacks the governor's pacing. The three changes were not run apart. [In the simulator](../drives.md#faster-holds-for-short-tests) they cost nothing.
+
+A host whose timers are always too late holds nothing, so the tests still fail there.
