@@ -192,6 +192,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 ## Partly fixed
 
 - [A collector's session that waited to read was never freed](bugs/a-paused-session-outlives-its-server.md)
+- [`cause` forgets a hang when Ripplemap's own nodes restart](bugs/cause-forgets-a-hang.md)
 - [Each fault left collectors with more connections](bugs/collectors-keep-every-agents-connection.md)
 - [BPF data planes went around the hook, and spans stayed complete](bugs/data-planes-go-around-the-hook.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)

@@ -20,7 +20,8 @@ The test with two consumers found a second fault: each one's stop counted as the
 **A slow backend of an HTTP/2 server** was missed altogether, as an independent tester (a model) found in 3 of 3 runs. Its calls had the records of a consumer's, and every change on those was dropped, since a consumer waits whenever there is no work.
 But an idle consumer's waits don't pile up. So such a call counts once half a window's requests, and at least 50, are unanswered. Short of that, its server is a rival of a caller that is itself in trouble. A proved wait would not have done as the test, since a worker may use one Redis for both.
 
-**On the shop,** once each: a frozen NATS named both from 27 s on, and its frozen consumer was named alone. A killed consumer came second to its broker, because a publisher that had missed a ping counted as another idle consumer. Only steady clients that have fallen idle count now.
+**On the shop,** once each: a frozen NATS named both from 27 s on, and its frozen consumer was named alone. A killed consumer came second to its broker, because a publisher that had missed a ping counted as another idle consumer. Only steady clients that have fallen idle count now. In a second run, a killed consumer and a frozen NATS both gave the consumer and then the broker, as a tie.
+**On the bank,** once each: a starved server behind a Unix socket was named second, in a tie with its front. The frozen broker and a frozen consumer were each named alone.
 
 **Not done.** Timing calls over Unix sockets would settle the last row, but needs a clock read in the kernel for each write. The threads' links have those times only while a test follows the front.
 

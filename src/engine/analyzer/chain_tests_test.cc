@@ -32,6 +32,7 @@ class Chains : public testing::Test {
     Carrier carrier = Carrier::kNetwork;
     bool listed = true;
     Offset patience = kSecond;
+    bool strayed = false;  // another request's answer followed from its reply
   };
   struct Request {
     ServiceId service = kFront;
@@ -220,7 +221,7 @@ class Chains : public testing::Test {
 
  private:
   static Witness WitnessOf(const Call& call, Offset answered) {
-    if (answered < call.replied) return kIgnored;
+    if (answered < call.replied) return call.strayed ? kUnknown : kIgnored;
     return call.replied + call.patience < answered ? std::min(call.witness, kLinked) : call.witness;
   }
 
@@ -568,6 +569,18 @@ TEST_F(Chains, NorWhileRequestsSitThroughARareCallOfNoRequest) {
   Run([&] { script(17'000); }, 3);
   EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore, .ignored = true}));
   Run([&] { script(31'000); });
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, NorIfThatCallPassesForAnEarlierRequests) {
+  int turn = 0;
+  Run([&] {
+    ServeAndForget(1300, 0);
+    if (++turn % 50 != 0) return;
+    const Call batch = {.called = 20'000, .replied = 30'000, .strayed = true};
+    Serve({.answered = 15'500, .calls = {batch}, .came = 15'000, .connection = 1});
+    for (const uint16_t port : {2, 3, 4, 5}) Serve({.answered = 31'000, .came = 16'000, .connection = port});
+  });
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
 }
 

@@ -269,7 +269,10 @@ class LinkedCalls::Join {
       const Link& link = host_.links_.at(pair);
       if (link.habit.IsLinked() || (link.untold_ignored < 1 && !link.habit.IsIgnored())) continue;
       if (rows.empty()) {
-        for (const CallTrace& row : span_.traces) rows.insert(row.reply);
+        // A timer's call can pass for the afterwork of the request that happened to come before it.
+        for (const CallTrace& row : span_.traces) {
+          if (row.witness != Witness::kUnknown || row.replied <= row.answered) rows.insert(row.reply);
+        }
       }
       counts_[pair].in_time +=
           CountRequestsBehind(channel, rows, span_.owners[channel.owner].followed_until, span_);

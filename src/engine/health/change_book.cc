@@ -100,7 +100,9 @@ void ChangeBook::Judge(pb::Exchanges now, Micros until, bool all_heard, Edge& ed
 
   const bool carried = surely_failing && !IsFailing(change) && idle && change.now().replies() == 0;
   edge.silent_failures = carried ? edge.silent_failures + 1 : 0;
-  if (carried && edge.silent_failures <= kMostSilentFailures) {
+  edge.left_waiting =
+      Waiting(change.now()) > 0 || (edge.left_waiting && carried && change.now().unanswered() == 0);
+  if (carried && edge.silent_failures <= (edge.left_waiting ? kRememberedWindows : kMostSilentFailures)) {
     change.set_kind(last);
     change.set_share(1);
   }

@@ -4,8 +4,8 @@
 // - The past is made of calm windows only, so an incident doesn't hide the next one. A change that lasts
 //   becomes the edge's new past, unless its server still answers nothing.
 // - A steady edge's failure ends with an answer or a new request that fares well. Mere silence doesn't end it
-// for ten
-//   minutes, since a client may have backed off or have no connection left.
+//   for ten minutes, since a client may have backed off or have no connection left. If requests were still
+//   waiting it lasts an hour, as those would have if a detector had not forgotten them.
 // - An edge's shares and waits are judged from whichever of its hosts report. It has stopped only if all do.
 // - Late records may still show a change, but they never show that there is none.
 #pragma once
@@ -54,6 +54,7 @@ class ChangeBook {
     uint32_t idle_windows = 0;     // in a row
     uint32_t silent_failures = 0;  // windows in a row in which a failure has been carried over
     uint32_t settling = 0;         // windows that are not yet calm, since a change has only just ended
+    bool left_waiting = false;     // nothing has shown the end of its last open requests
   };
 
   bool IsLate(const Edge& edge) const;

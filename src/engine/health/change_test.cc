@@ -184,6 +184,18 @@ TEST_F(ChangeTest, AClientThatBacksOffStaysRefused) {
   EXPECT_EQ(kind(), pb::Change::STOPPED);
 }
 
+TEST_F(ChangeTest, AFullPoolStillHangsAfterItsDetectorHasForgottenTheWaits) {
+  CallSteadily(3 * kMinute);
+  for (uint16_t port = 0; port < 8; ++port) Call(0, kNever, port);
+  Pass(kMinute);
+  ASSERT_EQ(kind(), pb::Change::UNANSWERED);
+  Pass(kSpanLength, /*reported=*/false);
+  Pass(50 * kMinute + kSpanLength);
+  EXPECT_EQ(kind(), pb::Change::UNANSWERED);
+  CallSteadily(kMinute);
+  EXPECT_EQ(kind(), pb::Change::NONE);
+}
+
 TEST_F(ChangeTest, AnIncidentDoesNotBecomeThePastUnlessItLasts) {
   CallSteadily(3 * kMinute);
   CallSteadily(kWindow, 2 * kMillisecond);

@@ -123,11 +123,20 @@ bool GivesNoWork(const Graph& graph, const ChangedEdge& edge) {
          change.now().replies() < change.usual().replies() / 2;
 }
 
+// Whether a busy edge has no recent records, though its caller's hosts are not known to be silent. A full
+// pool sends nothing, so a shard that starts during a hang never hears of it.
+bool IsUnheard(const Graph& graph, const ChangedEdge& edge) {
+  return !edge.change().has_now() && IsSteady(edge.change()) && edge.caller() < kOutsideClients &&
+         std::ranges::none_of(graph.HostsOf(edge.caller()),
+                              [&](HostId host) { return graph.IsSilent(host); });
+}
+
 // Whether a fault of its server could hold up its caller, and leave no change that counts.
 bool MayHideFault(const Graph& graph, const ChangedEdge& edge) {
   const pb::Change& change = edge.change();
   const query::Call* step = FindStep(graph, edge.caller(), edge.callee());
   if (step != nullptr && step->no_delay) return false;
+  if (IsUnheard(graph, edge)) return true;
   if (change.unix_socket()) return IsSteady(change) || Messages(change.now()) > 0;
   return change.kind() >= pb::Change::SLOW && !change.slight() && MayAwaitWork(graph, edge);
 }
@@ -239,14 +248,17 @@ class Rivals {
       for (const ChangedEdge& edge : EdgesOf(tied[next].service).out) {
         if (!MayHideFault(graph_, edge) || std::ranges::count(tied, edge.callee(), &Culprit::service) > 0)
           continue;
+        if (IsUnheard(graph_, edge) && EdgesOf(edge.callee()).answers) continue;
         tied.push_back(Below(tied[next], edge.callee()));
         all_unix &= edge.change().unix_socket();
       }
     }
-    AddTied(std::move(tied), 0,
-            all_unix ? "The calls to {} go over Unix sockets, and are not timed"
-                     : "The calls to {} may hold it up, or may only be waiting for work",
-            all);
+    AddTied(
+        std::move(tied), 0,
+        all_unix
+            ? "The calls to {} go over Unix sockets, and are not timed"
+            : "The calls to {} may hold it up, but their records are missing or could be those of a consumer",
+        all);
   }
 
   Control& control_;
@@ -374,6 +386,11 @@ pb::Causes FindCauses(Control& control, const Graph& graph, const std::string& s
     Weigh(graph, culprits[0], EdgesAround(control, graph, {&culprits[0].service, 1}), answer);
   } else if (changed.judged_edges() == 0) {
     answer.add_summary("No cause can be named: no call has both two minutes of past and recent records.");
+  } else if (changed.unheard_edges() > 0) {
+    answer.add_summary(
+        fmt::format("No call {}is failing among those with recent records, but {} without any may be stuck.",
+                    service.empty() ? "" : fmt::format("at or below {} ", service),
+                    Count(changed.unheard_edges(), "usually busy edge")));
   } else {
     answer.add_summary(fmt::format("No call {}is failing or much slower than in its own past.",
                                    service.empty() ? "" : fmt::format("at or below {} ", service)));

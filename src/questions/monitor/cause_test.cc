@@ -80,6 +80,8 @@ class CauseTest : public testing::Test, query::SavedMaps {
   pb::HealthCounts GetHealth(const pb::HealthRequest& request) override {
     pb::HealthCounts chosen;
     chosen.set_judged_edges(counts_.edges_size());
+    chosen.set_unheard_edges(
+        std::ranges::count_if(counts_.edges(), [](const auto& edge) { return !edge.change().has_now(); }));
     for (const pb::HealthCounts::Edge& edge : counts_.edges()) {
       const auto is_end = [&](ServiceId id) { return id == edge.caller() || id == edge.callee(); };
       if (request.changed() ? edge.change().kind() != pb::Change::NONE
@@ -246,6 +248,17 @@ TEST_F(CauseTest, ATroubledServiceIsNamedWithTheServerThatItMayOnlyAwaitWorkFrom
   Slow("worker", "queue", 100);
   EXPECT_THAT(Named(), ElementsAre("worker", "queue"));
   EXPECT_THAT(Ask().summary(0), HasSubstr("can't tell"));
+}
+
+// A full pool sends nothing, so a shard that starts during a hang never hears of its edge.
+TEST_F(CauseTest, ABusyEdgeThatHasGoneUnheardMayBeStuck) {
+  pb::Change& users = Edge("web", "api");
+  Edge("api", "db").clear_now();
+  EXPECT_THAT(Ask().summary(), ElementsAre(HasSubstr("may be stuck")));
+  users.set_kind(kUnanswered);
+  EXPECT_THAT(Named(), ElementsAre("api", "db"));
+  Edge("batch", "db").mutable_now()->set_replies(100);
+  EXPECT_THAT(Named(), ElementsAre("api"));
 }
 
 TEST_F(CauseTest, ASlowFrontIsNamedWithAllThatItCallsOverUnixSockets) {
