@@ -34,7 +34,7 @@ parser.add_argument(
     "--round-trip",
     type=float,
     default=0,
-    help="milliseconds between the sites' nodes; the faults x_slow_* need it",
+    help="milliseconds between the sites' nodes; the fault x_slow_link_* needs it",
 )
 parser.add_argument("--upgrade-from", help="the folder of an older release, to upgrade before the faults")
 options = parser.parse_args()
@@ -51,7 +51,7 @@ os.makedirs(out, exist_ok=True)
 os.chdir(out)
 print(f"seed {options.seed}, history in {out}", flush=True)
 sh(f"g++ -std=c++20 -O2 -pthread {source}/traffic.cc -o traffic")
-for tool in ("wan", "slowsync") * bool(options.round_trip):
+for tool in ["slowsync"] + ["wan"] * bool(options.round_trip):
     sh(f"g++ -std=c++20 -O2 -w -pthread {source}/{tool}.cc -o {tool}")
 random.seed(options.seed)
 names = [n for n in FAULTS if re.search(options.only, n) and ("x_" in options.only or n[:2] != "x_")]
@@ -73,6 +73,7 @@ if options.upgrade_from:
     time.sleep(35)
     lab.await_depends(240)  # so that the upgrade has edges of each kind to keep
     older = upgrade.upgrade(lab, binary)
+lab.declare_agentless()  # which the older release doesn't know
 lab.insist("backup", "backup")
 lab.await_depends(240)  # so that the faults meet some
 for name in names:

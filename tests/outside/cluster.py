@@ -16,10 +16,12 @@ from typing import Any
 import yaml
 
 from disk import Disk
-from exporters import SERVED_PORT, Exporters, plan_exporters
+from exporters import SERVED_PORT, Exporters, list_exporter, plan_exporters
+from flood import FLOODER
 from history import Json
 from joining import JOINED, RULED_OUT, WATCHED, adoption_rules, begin_join, finish_join
 from monitoring import RULES
+from router import AGENTLESS, AGENTLESS_ADDRESS, ROUTER, Router
 
 SITES = {"east": 1, "west": 2, "north": 3}
 HOW = {
@@ -30,6 +32,7 @@ HOW = {
 STALLED = re.compile("timers run too late|resting, since a stall")  # the machine's doing, and no fault's
 BUDGETS = {"spared": 0, "frugal": 0.005}  # the shares that these keep to for the whole run
 SHUT = "shut"  # a service that nothing runs, so each call to it is refused
+OWNERLESS = "north4"  # its agent has `sensor: requests`, so it names no caller
 SINKS = 45  # each front calls a new sink every 20 s, so that experiments never run out
 
 
@@ -69,6 +72,8 @@ class Cluster:
         self.last = threading.local()  # the status of this thread's last HTTPS call
         self.running, self.operating, self.leader, self.stamp = True, threading.RLock(), "controller-1", 0
         self.hosts = {f"{s}{i}": f"10.{n}.8.{i + 1}" for s, n in SITES.items() for i in range(4)}
+        self.hosts[OWNERLESS] = "10.3.8.5"
+        self.addresses = self.hosts | {AGENTLESS: AGENTLESS_ADDRESS}  # `hosts` has only those with agents
         # host, port, [(callee, chance, how, whether it waits)]
         self.services = {
             "db": ("east3", 8500, []),
@@ -82,6 +87,12 @@ class Cluster:
             RULED_OUT: ("west1", 8015, []),
             "hopeful": ("east2", 8016, [(SHUT, 1, "n", 0)]),
             SHUT: ("west3", 8017, []),
+            "shop": ("east2", 8018, [("managed", 1, "n", 1)]),
+            "till": ("east3", 8019, [("managed", 1, "p", 1)]),
+            "managed": (AGENTLESS, 8600, [("ldap", 1, "n", 1)]),
+            "ldap": ("east0", 8022, []),
+            "plain": (OWNERLESS, 8023, [("driven", 1, "n", 1)]),
+            "driven": ("north3", 8024, []),
         }
         for s, (_, to_mid, to_sink, to_db, to_cache) in HOW.items():
             self.services |= {
@@ -94,7 +105,7 @@ class Cluster:
                 f"decoy-{s}": (f"{s}3", 8008, []),
             }
             self.services |= {f"sink-{s}-{k}": (f"{s}3", 9000 + k, []) for k in range(SINKS)}
-        listed = {h: a for h, a in self.hosts.items() if h not in JOINED}
+        listed = {h: a for h, a in self.addresses.items() if h not in JOINED}
         self.catalog = {
             "hosts": [{"name": h, "site": h[:-1], "addresses": [a]} for h, a in listed.items()]
             + [{"name": f"witness-{s}", "site": s, "addresses": [f"10.{n}.9.1"]} for s, n in SITES.items()],
@@ -105,6 +116,7 @@ class Cluster:
         for e in exporters:
             self.catalog["hosts"].append({"name": e.host, "site": e.site, "addresses": [e.address]})
             self.catalog["services"].append({"name": f"on-{e.host}", "port": SERVED_PORT, "hosts": [e.host]})
+        self.catalog["hosts"].append({"name": "flooder", "site": "east", "addresses": [FLOODER]})
         self.catalog |= {"adopt": adoption_rules(self.services), "never": RULES}
         json.dump(self.catalog, open("catalog.json", "w"))
 
@@ -130,10 +142,15 @@ class Cluster:
             " /proc/sys/net/ipv4/ip_forward; nft 'add table ip cut; add chain ip cut f {type filter hook"
             " forward priority 0;}; add chain ip cut o {type filter hook output priority 0;}'"
         )
-        for address in {n["address"] for n in self.nodes.values()}:
+        for address in {n["address"] for n in self.nodes.values()} | {AGENTLESS_ADDRESS}:
             self.add_machine(address)
-        sh("ip -b -", "".join(f"addr add {e.address}/32 dev lo\n" for e in exporters))
-        self.exporters = Exporters(self, exporters)
+        senders = [ROUTER, FLOODER, *(e.address for e in exporters)]
+        sh("ip -b -", "".join(f"addr add {address}/32 dev lo\n" for address in senders))
+        self.exporters, self.router = Exporters(self, exporters), Router(self)
+        list_exporter(self, self.role("collector", "east")[0], address=FLOODER)
+        config = yaml.safe_load(open(path := f"cl/agents/{OWNERLESS}/config.yaml"))
+        config["agent"]["sensor"] = "requests"
+        yaml.safe_dump(config, open(path, "w"))
         if round_trip:  # only between nodes, since the judge would take a slow call for a held one
             self.links()
             subprocess.Popen(["chrt", "--fifo", "1", "./wan", "links"])  # or busy nodes cut every link
@@ -252,7 +269,8 @@ class Cluster:
                     "-c",
                     f'mount --bind boots/{address} /proc/sys/kernel/random/boot_id && exec "$@"',
                     "-",
-                    *["./slowsync", f"disks/{n}.ms"] * bool(self.round_trip),
+                    "./slowsync",
+                    f"disks/{n}.ms",
                 ]
             self.log("start", node=n)
             self.procs[n] = self.spawn(

@@ -21,6 +21,13 @@ class Disk:
     def sync(self) -> None:
         run("sync", "--file-system", self.folder)
 
+    def freeze(self) -> None:
+        """Every write then hangs in the kernel, and not even a kill ends it."""
+        run("fsfreeze", "--freeze", self.folder)
+
+    def thaw(self) -> None:
+        run("fsfreeze", "--unfreeze", self.folder)
+
     def lose_power(self) -> None:
         """Its users must be dead. The image is copied first, since unmounting would sync it."""
         run("cp", "--sparse=always", self.image, self.image + ".cut")

@@ -10,7 +10,9 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from subprocess import PIPE, run
 
-from history import Json
+import numpy as np
+
+from history import ROW, Json
 
 JUDGE = pathlib.Path(__file__).resolve().parent / "judge.py"
 AT_ONCE = 3
@@ -55,7 +57,7 @@ def health_of(name: str) -> Callable[[Copy], Iterator[Json]]:
 
 
 def rates(copy: Copy) -> Iterator[Json]:
-    return (e["services"] for e in copy.of("rates"))
+    return (said for e in copy.of("rates") for said in e["rates"] if said["pair"] == ["anyone", "frugal"])
 
 
 def rows_of(failed: str) -> Callable[[Copy], Iterator[Json]]:
@@ -87,6 +89,36 @@ def late_hold(copy: Copy) -> None:
     """Says that the detectors died 6 s before the first fault, so the last second of holds is late."""
     stop, first = next(q for q in copy.of("quiet") if q["grace"] > 2), copy.of("fault")[0]["began"]
     stop.update(began=first - 6, t=first)
+
+
+def second_holder(copy: Copy) -> None:
+    """Holds one in 40 of a minute's calls to `managed`."""
+    rows = np.fromfile("rows", ROW)
+    minute = (rows["start"][-1] // 60_000_000 - 1) * 60_000_000
+    calls = np.flatnonzero((rows["port"] == 8600) & (rows["start"] >= minute))
+    rows["reply"][calls[::40]] = 2000
+    (copy.folder / "rows").unlink()
+    rows.tofile(copy.folder / "rows")
+
+
+def false_drives(copy: Copy) -> None:
+    path = "maps/{digest}.json".format(**max(copy.of("read"), key=lambda r: r["version"]))
+    found = json.load(open(path))
+    next(e for e in found["edges"] if e["kind"] == "drives")["to"] = "decoy-north"
+    copy.write(path, json.dumps(found))
+
+
+def rounded_early(copy: Copy) -> None:
+    records = open("flows-east.jsonl").readlines()
+    recent = max(json.loads(text)["span"] for text in records[::1000]) - 24
+    for i in (i for i, text in enumerate(records) if f'"span":{recent},' in text):
+        records[i] = re.sub(r'\d{3}Z"', '000Z"', records[i])
+    copy.write("flows-east.jsonl", "".join(records))
+
+
+def nothing_published(copy: Copy) -> None:
+    hang = next(e for e in copy.of("goes_on") if not e["lost"])
+    copy.events = [e for e in copy.events if e["kind"] != "read" or not hang["began"] < e["t"] < hang["t"]]
 
 
 def deleted(pattern: str, lines: int = 1, ever_shown: bool = True) -> Lie:
@@ -121,8 +153,14 @@ LIES = {
     "refusals are doubled": ("M1", scaled(health_of("hopeful"), "refusals_per_s", 2)),
     "a median is too low": ("M1", scaled(health_of("patron"), "p50_ms", 0.6)),
     "a median is too high": ("M1", scaled(health_of("patron"), "p50_ms", 1.6)),
-    "a rate is too low": ("M6", scaled(rates, "frugal", 0.8)),
-    "a rate is too high": ("M6", scaled(rates, "frugal", 1.2)),
+    "a rate is too low": ("M6", scaled(rates, "guess", 0.8)),
+    "a rate is too high": ("M6", scaled(rates, "guess", 1.2)),
+    "a range ends too low": ("M6", scaled(rates, "high", 0.5)),
+    "a range begins too high": ("M6", scaled(rates, "low", 2)),
+    "each caller takes the whole budget of a host with no agent": ("B2", second_holder),
+    "a neighbour's call is said to be driven": ("B7", false_drives),
+    "starts are rounded too early": ("R2", rounded_early),
+    "nothing is published beside a hanging disk": ("S1", nothing_published),
     "a share is halved": ("M7", scaled(rows_of("frugal"), "estimated_share", 0.5)),
     "a caller is left out": ("M7", row_left_out),
     "a background call is called measured": ("M7", false_wait),

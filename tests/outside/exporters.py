@@ -70,6 +70,14 @@ def plan_exporters(sites: dict[str, int]) -> list[Exporter]:
     ]
 
 
+def list_exporter(cluster: "Cluster", collector: str, **fields: object) -> None:
+    config = yaml.safe_load(open(path := f"cl/nodes/{collector}/config.yaml"))
+    blank = {"listen": f"{cluster.nodes[collector]['address']}:{PORT}", "exporters": []}
+    listed = config["collector"].setdefault("flow_exports", blank)["exporters"]
+    listed.append(fields | {"delay_seconds": DELAY})
+    yaml.safe_dump(config, open(path, "w"))
+
+
 class Exporters:
     """Made before the collectors start, since it writes their configs. Its sockets are on the router."""
 
@@ -81,11 +89,7 @@ class Exporters:
             self.sockets[e.host].bind((e.address, 0))
             cluster.log("exporter", host=e.host, address=e.address, collectors=self.targets[e.host])
             for name in self.targets[e.host]:
-                config = yaml.safe_load(open(path := f"cl/nodes/{name}/config.yaml"))
-                blank = {"listen": f"{cluster.nodes[name]['address']}:{PORT}", "exporters": []}
-                listed = config["collector"].setdefault("flow_exports", blank)["exporters"]
-                listed.append({"address": e.address, "delay_seconds": DELAY})
-                yaml.safe_dump(config, open(path, "w"))
+                list_exporter(cluster, name, address=e.address)
 
     def listener(self, name: str) -> int | None:
         """The process of this collector, once it has opened its port."""

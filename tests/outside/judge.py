@@ -57,15 +57,15 @@ def report_recovery(holds: Holds) -> None:
         breach("no node crashes", c["t"], f'{c["node"]} ended with {c["code"]}')
 
 
-def judge_lost_site(holds: Holds) -> None:
-    """The other sites go on, both before the lost one is removed and after."""
-    for e in events["site_lost"]:
+def judge_going_on(holds: Holds) -> None:
+    """The others go on without a site, before it is removed and after, and beside a machine that is slow."""
+    for e in events["goes_on"]:
         since = e["began"] + 10
 
         def during(kind: str) -> list[Json]:
             return [one for one in events[kind] if since < one["t"] < e["t"]]
 
-        others = {a["site"] for a in events["ack"]} - {e["site"]}
+        others = {a["site"] for a in events["ack"]} - {e["lost"]}
         for what, went_on in {
             "acknowledgements": others <= {a["site"] for a in during("ack")},
             "experiments": others <= {site for s in during("status") for site in s["running"]},
@@ -73,14 +73,14 @@ def judge_lost_site(holds: Holds) -> None:
             "changes of the catalog": len({r["stamp"] for r in during("read")}) > 1,
             "changes of a budget": any(b["ok"] for b in during("budget")),
         }.items():
-            figures["checks_without_a_site"] += 1
+            figures["checks_without_a_site" if e["lost"] else "checks_beside_a_slow_machine"] += 1
             if not went_on:
-                breach("S1 the cluster goes on without a site", e["t"], f"no {what}")
+                breach("S1 S2 the cluster goes on without a site or a machine", e["t"], f"no {what}")
 
 
 def judge_upgrade() -> None:
-    # What only 0.4.0's controllers said of rules and blast radii has its known bugs, which nothing can mend.
-    for kind in "check", "radius":
+    # The older release promised other things of these answers.
+    for kind in "radius", "rates":
         events[kind] = [e for e in events[kind] if e["t"] > upgraded_at("controller-1")]
     for e in events["kept"]:
         figures["compared_across_releases"] += 1
@@ -108,11 +108,12 @@ def main() -> int:
     judge_health(mesh, calls)
     judge_monitoring(mesh, calls)
     judge_amounts(mesh, calls)
-    judge_lost_site(holds)
+    judge_going_on(holds)
     report_recovery(holds)
     for name in (
         "holds",
         "holds_on_long_requests",
+        "holds_by_callers",
         "acked_records",
         "queries",
         "connections_compared",
@@ -120,6 +121,7 @@ def main() -> int:
         "claims",
         "waits",
         "depends",
+        "drives",
         "reads",
         "confirmed_changes",
         "records_shown_before",
@@ -127,6 +129,7 @@ def main() -> int:
         "health_refusals",
         "health_latencies",
         "map_rates",
+        "rate_ranges",
         "radius_shares",
         "ends_of_gains",
         "edge_counters",

@@ -13,6 +13,7 @@ from truth import RENAMED, Calls, is_steady, pair_of
 END_ERRS = 1 / 40  # each end of a gain's interval, however often it is read
 FALSE_ALARMS = 0.01  # the share of runs in which sound intervals may fail, for each end
 RATE_ERROR, RATE_LAG, BEAT = 0.1, 120, 15  # docs/questions.md; the last two are seconds
+RANGE_SECONDS = 180
 SHARE_ERROR = 0.15  # docs/questions.md
 RATE, RADIUS = "M6 a rate is right or unknown", "M7 a blast radius is right"
 
@@ -40,22 +41,35 @@ def judge_gains(mesh: Json) -> None:
                 breach("G1 a gain's interval holds it", t, f"{text}; {len(misses[end])} of {len(pairs)} miss")
 
 
-def judge_rates(calls: Calls) -> None:
-    """A rate is unknown, or within a tenth of what it truly was at some time in the last two minutes."""
+def judge_rates(mesh: Json, calls: Calls) -> None:
+    """A range holds the mean of three minutes, and a guess is within a tenth of the rate at some time.
+
+    Neither says how old its records are, so it passes if it fits any time in the last two minutes.
+    """
     times = {pair: rows["start"][rows["sent"] > 0] / 1e6 for pair, rows in calls.items()}
     for service in {callee for _, callee in calls}:
         times["anyone", service] = np.sort(np.concatenate([times[p] for p in calls if p[1] == service]))
     for e in events["rates"]:
-        ends = np.arange(e["t"] - RATE_LAG, e["t"])
-        for caller, callee, rate in e["calls"] + [("anyone", *entry) for entry in e["services"].items()]:
-            if not rate or callee in NEW_CALL or callee.startswith("on-exporter-"):  # those are in no log
+        ends = np.arange(max(e["t"] - RATE_LAG, mesh["epoch"] + 1), e["t"])
+        for said in e["rates"]:
+            pair = pair_of(*said["pair"])
+            if pair[1] in NEW_CALL or pair[1].startswith("on-exporter-"):  # those are in no log
                 continue
-            sent = times.get(pair := pair_of(caller, callee), ())
-            true = (np.searchsorted(sent, ends) - np.searchsorted(sent, ends - BEAT)) / BEAT
-            least, most = 0 if RENAMED & {*pair} else true.min(), true.max()
-            figures["map_rates"] += 1
-            if not least * (1 - RATE_ERROR) <= rate <= most * (1 + RATE_ERROR):
-                breach(RATE, e["t"], f"{pair}: {rate}, not {least:.2f} to {most:.2f}")
+
+            def means(seconds: float) -> tuple[float, float]:
+                sent, starts = times.get(pair, ()), np.maximum(ends - seconds, mesh["epoch"])
+                true = (np.searchsorted(sent, ends) - np.searchsorted(sent, starts)) / (ends - starts)
+                return 0 if RENAMED & {*pair} else true.min(), true.max()
+
+            least, most = means(RANGE_SECONDS)
+            figures["rate_ranges"] += 1
+            if said.get("low", 0) > most or said.get("high", math.inf) < least:
+                breach(RATE, e["t"], f"{said} misses {least:.2f} to {most:.2f}")
+            if said["guess"]:
+                least, most = means(BEAT)
+                figures["map_rates"] += 1
+                if not least * (1 - RATE_ERROR) <= said["guess"] <= most * (1 + RATE_ERROR):
+                    breach(RATE, e["t"], f"{said} has no guess near {least:.2f} to {most:.2f}")
 
 
 def judge_row(mesh: Json, t: float, row: Json, failed: str) -> None:
@@ -96,5 +110,5 @@ def judge_radii(mesh: Json) -> None:
 
 def judge_amounts(mesh: Json, calls: Calls) -> None:
     judge_gains(mesh)
-    judge_rates(calls)
+    judge_rates(mesh, calls)
     judge_radii(mesh)

@@ -10,7 +10,8 @@ from typing import Any
 import numpy as np
 
 from cluster import SHUT
-from history import ROW, Holds, breach, events, figures, upgraded_at
+from history import ROW, Holds, breach, events, figures
+from router import AGENTLESS
 
 MINUTE = 60_000_000
 
@@ -61,7 +62,7 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
     figures["resent"] = int(rows["resent"].sum())
     # Each hold is charged to the instance whose agent made it, and to the request that it delayed.
     holds, suspects, either, by_request, by_client = (collections.defaultdict(list) for _ in range(5))
-    overruns, upgrades = collections.defaultdict(list), {h: upgraded_at(h) * 1e6 for h in hosts.values()}
+    overruns, by_callers = collections.defaultdict(list), collections.defaultdict(list)
     shares = collections.defaultdict(lambda: 0.02, {tuple(e["place"]): e["share"] for e in events["lowered"]})
     slow = rows[np.maximum(np.maximum(rows["syn"], rows["request"]), rows["reply"]) > HELD_US]
     for r in (dict(zip(ROW.names, row)) for row in slow.tolist()):
@@ -96,11 +97,17 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
             figures["holds"] += 1
             figures["holds_on_long_requests"] += r["port"] == 8010
             figures["holds_over_5ms"] += us > LIMIT_US
+            is_callers = callee[0] == AGENTLESS
             if us > LIMIT_US:
-                overruns[callee[0]].append((t + us) / 1e6)
+                overruns[(caller if is_callers else callee)[0]].append((t + us) / 1e6)
             if not shares[caller]:
                 breach("A17 an exempt service's calls are spared", t / 1e6, f"{callee} held {caller} {us} us")
-            if place == caller:
+            if is_callers:  # it is the callee's hold, and counts against the caller too
+                figures["holds_by_callers"] += 1
+                by_callers[callee, r["src"]].append(t)
+                by_request[callee, r["id"]].append((t, us - stall))
+                place, request = caller, r["parent"]
+            elif place == caller:
                 breach(
                     "A6 only the server holds", t / 1e6, f"a reply from {callee} was held {us} us at {place}"
                 )
@@ -111,7 +118,7 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
                 continue
             if not by_request[place, request]:
                 holds[place].append(t)
-            if place == callee and t > upgrades[place[0]]:  # 0.4.0 promised a client no such limit
+            if place == callee:
                 by_client[place, r["src"]].append((t, r["start"]))
             by_request[place, request].append((t, us - stall))
 
@@ -128,6 +135,15 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
         groups[pair] = held + holds[pair[0]] + holds[pair[1]], np.sort(
             np.concatenate([requests[p] for p in pair])
         )
+    addresses = {host: address for address, host in hosts.items()}
+
+    def calls_to(place: tuple[str, int], src: int) -> np.ndarray:
+        calls = rows[(where == (addresses[place[0]] << 16 | place[1])) & (rows["src"] == src)]
+        return calls[calls["turn"] == 0]
+
+    for (place, src), held in by_callers.items():
+        groups[hosts[src], place] = held, np.sort(calls_to(place, src)["start"])
+        groups.setdefault(place, ([], requests[place]))[0].extend(held)
     for place, (held, seen) in groups.items():
         held = np.sort(held)
         for t in held.tolist():
@@ -139,15 +155,15 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
                 n, of = count(held, a, a + MINUTE), count(seen, a, a + MINUTE)
                 if not of or window == "60 s from a hold" and (of < 1000 or seen[-1] < a + MINUTE):
                     continue
+                if place[0] == AGENTLESS and window != "clock minute":  # its callers share only that
+                    continue
                 worst[window] = max(
                     worst[window], (n / of, n, of, str(place), time.strftime("%T", time.gmtime(a / 1e6)))
                 )
                 if n > shares[place] * of and window != "60 s from a hold":
                     breach("B2 2%", t / 1e6, f"{place}: {n} of {of} in the {window}")
-    addresses = {host: address for address, host in hosts.items()}
     for (place, src), held in by_client.items():
-        calls = rows[(where == (addresses[place[0]] << 16 | place[1])) & (rows["src"] == src)]
-        judge_client(f"{place} held {hosts[src]}", np.array(sorted(held)), calls[calls["turn"] == 0])
+        judge_client(f"{place} held {hosts[src]}", np.array(sorted(held)), calls_to(place, src))
     figures["most_held_in_any_60s_percent"] = round(100 * worst["60 s from a hold"][0], 2)
     for window, found in worst.items():
         print(f"highest share, {window}: {found[0]:.2%} {found[1:]}")

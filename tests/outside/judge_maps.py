@@ -125,20 +125,21 @@ def gain_is_borne_out(edge: Json, gain: Json) -> bool:
 
 
 def truths(mesh: Json) -> dict[str, set[tuple[str, str]]]:
-    """The claims that a real cluster may publish. Services that share a process get only `depends`."""
+    """The claims that a real cluster may publish. Without a named caller, there is no `calls`."""
     made = [
         (a, re.sub(r"-0$", f"-{k}", b), wait)
         for a, (_, _, calls) in mesh["services"].items()
         for b, _, _, wait in calls
         for k in range(mesh["sinks"])
     ]
-    named = [(a, b, wait) for a, b, wait in made if mesh["services"][a][0] != mesh["shared"]]
+    named = [(a, b, wait) for a, b, wait in made if mesh["services"][a][0] not in mesh["unnamed"]]
     calls = {(a, b) for a, b, _ in named}
     waits = {(a, b) for a, b, wait in named if wait}
     depends = {(a, b) for a, b, wait in made if wait}
     while longer := {(a, d) for a, b in depends for c, d in depends if b == c} - depends:
         depends = depends | longer
-    return {"calls": calls, "reaches": calls, "waits": waits, "depends": depends}
+    drives = {(a, b) for a, b, _ in made}
+    return {"calls": calls, "reaches": calls, "waits": waits, "depends": depends, "drives": drives}
 
 
 def needs_steps(read: Json, claim: Json) -> bool:

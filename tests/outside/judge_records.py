@@ -12,6 +12,9 @@ from signal import SIGCONT
 import numpy as np
 
 from history import breach, events, figures
+from router import AGENTLESS
+
+WHOLE_FOR = 15 * 60  # seconds. Starts may then be rounded down to the millisecond
 
 
 def judge_shown() -> None:
@@ -80,18 +83,22 @@ def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int
     made, tcp = collections.Counter(), rows[(rows["opened"] == 1) & (rows["how"] != ord("u"))]
     away = {host: outages(host) for host in hosts.values()}
     closed = {e["site"]: e["t"] * 1e6 for e in events["closed"]}
+    read = {e["site"]: e["t"] for e in events["remaining"]}
     # The last query of a site that was then lost ends within a span.
     complete = {(host, span) for host, span in complete if span * 5e6 < closed.get(host[:-1], 0) + 30e6}
     for start, replied, src, dst, sport, port, ok in tcp[
         ["start", "replied", "src", "dst", "sport", "port", "ok"]
     ].tolist():
-        for host in {hosts[dst], hosts.get(src, hosts[dst])}:
+        for host in {hosts[dst], hosts.get(src, hosts[dst])} - {AGENTLESS}:
             made[ends := (host, src, port, sport)] += 1
             whole = (host, start // 5_000_000) in complete and (host, replied // 5_000_000) in complete
             alive = not any(a <= replied and start <= b for a, b in away[host])
             if ok and (whole or alive and replied < closed[host[:-1]]):
                 figures["connections_compared"] += 1
-                if not any(start - 200 <= t <= replied + 200 for t in stored.get(ends, ())):
+                may_be_thinned = start / 1e6 < read[host[:-1]] - WHOLE_FOR
+                earliest = (start - 200) // 1000 * 1000 if may_be_thinned else start - 200
+                figures["connections_due_to_be_thinned"] += may_be_thinned
+                if not any(earliest <= t <= replied + 200 for t in stored.get(ends, ())):
                     breach(
                         "R2 complete spans are whole" if whole else "B5 a live agent's records survive",
                         start / 1e6,
@@ -117,7 +124,7 @@ def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int
                 int(np.searchsorted(sent, b + d) - np.searchsorted(sent, a - d)) for d in (-20_000, 20_000)
             )
             for host, direction in ((hosts[dst], "inbound"), (hosts[src], "outbound")):
-                if (host, span) not in complete:
+                if (host, span) not in complete or host == AGENTLESS:  # an exporter counts no requests
                     continue
                 figures["channel_spans_compared"] += 1
                 if not least <= (n := channels[host, direction, src, dst, port, span]) <= most:

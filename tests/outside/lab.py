@@ -13,19 +13,18 @@ from typing import Any
 import grpc
 
 from batch import make_batch, varint
-from cluster import BUDGETS, HOW, SHUT, SINKS, SITES, Cluster, sh
+from cluster import BUDGETS, HOW, OWNERLESS, SHUT, SINKS, SITES, Cluster, sh
 from history import CLAIMS, Json
 from joining import JOINED, NEW_CALL, NEWCOMERS, RULED_OUT, WATCHED
 from monitoring import monitor
+from router import AGENTLESS
 
 LOAD = {"east": (1100, 1100, 1), "west": (700, 20, 25), "north": (120, 120, 1)}  # high rate, low rate, period
 
 
 def count_records(command: str) -> dict[str, int]:
     """How many records a query prints for each kind, host and span. Python would stall the other clients."""
-    # As the changelog says, 0.4.0's command prints lines for no open connections, which are no records.
-    tally = """awk -F'"' '$4 == "open" && /"count":0,/ {next}
-        match($0, /"span":[0-9]+/) {n[$4 " " $8 " " substr($0, RSTART + 7, RLENGTH - 7)]++}
+    tally = """awk -F'"' 'match($0, /"span":[0-9]+/) {n[$4 " " $8 " " substr($0, RSTART + 7, RLENGTH - 7)]++}
         END {for (key in n) print key "=" n[key]}'"""
     text = subprocess.run(f"{command} | {tally}", shell=True, capture_output=True, text=True).stdout
     return {key: int(count) for key, count in re.findall(r"(.*)=(\d+)", text)}
@@ -40,13 +39,18 @@ class Lab(Cluster):
             self.log("lowered", place=self.services[name][:2], share=0)
         self.epoch = time.time()
         self.log(
-            "mesh", epoch=self.epoch, hosts=self.hosts, services=self.services, sinks=SINKS, shared="north1"
+            "mesh",
+            epoch=self.epoch,
+            hosts=self.addresses,
+            services=self.services,
+            sinks=SINKS,
+            unnamed=["north1", OWNERLESS, AGENTLESS],  # where no caller can be named
         )
 
         def call(name: str, chance: float, how: str, wait: int) -> str:
             host, port, _ = self.services[name]
             ports, until = SINKS if "sink" in name else 1, 300 if "gone" in name else 10**6
-            return f"{self.hosts[host]}:{port}:{chance}:{ports}:{until}:{how}:{wait}"
+            return f"{self.addresses[host]}:{port}:{chance}:{ports}:{until}:{how}:{wait}"
 
         def run(host: str, mode: str, *rest: Any) -> None:
             """Runs it on one CPU, since waking another is slow on a virtual machine."""
@@ -54,11 +58,8 @@ class Lab(Cluster):
                 {"east0": 0, "east1": 0, "east2": 1, "east3": 1}.get(host, 2) % len(self.traffic_cpus)
             ]
             cpus = ",".join(map(str, self.cpus)) if mode == "probe" else cpu
-            self.traffic.append(
-                self.spawn(
-                    self.hosts[host], ["taskset", "-c", cpus, "./traffic", mode, *rest], "logs/traffic.log"
-                )
-            )
+            command = ["taskset", "-c", cpus, "./traffic", mode, *rest]
+            self.traffic.append(self.spawn(self.addresses[host], command, "logs/traffic.log"))
 
         run("east0", "probe", "calls/stalls")
         self.traffic.append(subprocess.Popen(["./traffic", "tap", "calls/left"]))
@@ -78,6 +79,15 @@ class Lab(Cluster):
         run("west0", "load", "calls/rows", self.hosts["west3"], 8011, 60, 60, 1, "n", 1)
         run("north0", "load", "calls/rows", self.hosts["west2"], 8013, 150, 150, 1, "n", 1)
         run("east0", "load", "calls/rows", self.hosts["east2"], 8016, 20, 20, 1, "p", 1)
+        for client, name, rate in (
+            ("east0", "shop", 70),
+            ("east0", "till", 40),
+            ("north0", "plain", 70),
+            (AGENTLESS, "decoy-east", 15),  # neighbours' calls, which nothing drives
+            (OWNERLESS, "decoy-north", 15),
+        ):
+            host, port, _ = self.services[name]
+            run(client, "load", "calls/rows", self.hosts[host], port, rate, rate, 1, "n", 1)
         for name in (WATCHED, RULED_OUT):
             run("west0", "load", "calls/rows", self.hosts["west1"], self.services[name][1], 25, 25, 1, "n", 1)
         for s in SITES:
@@ -113,7 +123,7 @@ class Lab(Cluster):
         ]
         jobs += [(0.6, self.read_status, c) for c in self.role("controller")]
         if self.exporters.exporters:
-            jobs += [(0.25, self.exporters.send)]
+            jobs += [(0.25, self.exporters.send), (0.25, self.router.send)]
             jobs += [(1, self.exporters.read_drops, c) for c in self.role("collector")]
         adopted = [name for name, (host, _, _) in self.services.items() if host in JOINED]
         self.unlisted = {*JOINED, *adopted, *NEWCOMERS, *NEW_CALL}
@@ -122,6 +132,14 @@ class Lab(Cluster):
         self.threads = [threading.Thread(target=repeat, args=job, daemon=True) for job in jobs]
         for thread in self.threads:
             thread.start()
+
+    def declare_agentless(self) -> None:
+        with self.operating:
+            for host in self.catalog["hosts"]:
+                if not (host["name"] in self.hosts or host["name"].startswith("witness")):
+                    host["agent"] = False
+            json.dump(self.catalog, open("catalog.json", "w"))
+            self.log("agentless", t=self.insist("catalog", "apply", "catalog.json"))
 
     def await_depends(self, seconds: float) -> None:
         deadline = time.time() + seconds

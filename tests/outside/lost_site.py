@@ -5,7 +5,7 @@ from signal import SIGTERM
 
 from cluster import sh
 from lab import Lab
-from steps import quiet, wipe
+from steps import goes_on, quiet, wipe
 
 SITE = "north"
 SPARE = "10.1.0.2"  # a machine in the east, for a new controller and etcd member
@@ -30,13 +30,6 @@ def change(lab: Lab, options: str) -> None:
             lab.log("unwell", problems={name: why})
 
 
-def watch(lab: Lab) -> None:
-    """Marks a period in which the other sites must work."""
-    began = time.time()
-    time.sleep(25)
-    lab.log("site_lost", site=SITE, began=began)
-
-
 def lose_site(lab: Lab) -> None:
     """Nothing is promised of the site's own records afterwards, so they are read for the last time first."""
     for _ in range(4):  # so that the leader is lost with it, as a rule
@@ -54,10 +47,10 @@ def lose_site(lab: Lab) -> None:
     wipe(lab, *(name for name in doomed if name not in lab.hosts))
     began = time.time()
     quiet(lab, [name for name in doomed if name in lab.hosts], 2, 20)
-    lab.log("site_lost", site=SITE, began=began)
+    lab.log("goes_on", began=began, lost=SITE)
     lab.log("site_removed", site=SITE)
     change(lab, f"--remove-site {SITE}")
-    watch(lab)
+    goes_on(lab, 25, lost=SITE)
     lab.add_machine(SPARE)
     change(lab, f"--metrics-address 0.0.0.0 --etcd east={SPARE} --controller east={SPARE}")
-    watch(lab)
+    goes_on(lab, 25, lost=SITE)

@@ -4,6 +4,8 @@ import re
 import time
 from typing import TYPE_CHECKING
 
+from history import Json
+
 if TYPE_CHECKING:
     from cluster import Cluster
 
@@ -14,7 +16,21 @@ RULES = [
     {"name": "a call that nobody waits for", "from": ["front-*"], "depends_on": ["audit-*"]},
 ]
 FAILING = ["db", "frugal", "mid-east", "mid-west", "cache-east", "cache-north", "audit-east", "audit-west"]
+FAILING += ["managed"]
 REQUESTS = re.compile(r'^traces_service_graph_request_total\{client="(.*?)".*server="(.*?)".* (\S+)$', re.M)
+
+
+def rates_in(found: Json) -> list[Json]:
+    """The guess and the range of each call that has a named caller, and of each service."""
+    proved = [e for e in found["edges"] if e["kind"] == "calls"]
+    seen = [u for u in found["unexplained"] if u.get("from") and u.get("to")]
+    rates = [(e["from"], e["to"], e["calls_per_s"], e.get("calls_range", {})) for e in proved]
+    rates += [(u["from"], u["to"], u["requests_per_s"], u.get("requests_range", {})) for u in seen]
+    rates += [
+        ("anyone", name, found["requests_per_s"].get(name, 0), ends)
+        for name, ends in found.get("request_ranges", {}).items()
+    ]
+    return [{"pair": pair, "guess": guess, **ends} for *pair, guess, ends in rates]
 
 
 def monitor(cluster: "Cluster") -> None:
@@ -26,10 +42,7 @@ def monitor(cluster: "Cluster") -> None:
     if check := cluster.https(controller, "check"):
         cluster.log("check", node=controller, rules=check["rules"])
     if found := cluster.https(controller, "map?rates=current"):
-        proved = [(e["from"], e["to"], e["calls_per_s"]) for e in found["edges"] if e["kind"] == "calls"]
-        seen = [(u.get("from"), u.get("to"), u["requests_per_s"]) for u in found["unexplained"]]
-        known = [call for call in proved + seen if all(call)]
-        cluster.log("rates", node=controller, calls=known, services=found["requests_per_s"])
+        cluster.log("rates", node=controller, rates=rates_in(found))
     if radius := cluster.https(controller, f"blast-radius?name={(name := random.choice(FAILING))}"):
         cluster.log("radius", name=name, affected=radius["affected"], suspects=radius["suspects"])
     since = int(time.time() - random.uniform(5, 300))

@@ -42,6 +42,13 @@ def quiet(lab: Lab, hosts: list[str], grace: float, seconds: float, port: int | 
     lab.log("quiet", hosts=hosts, began=began, grace=grace, port=port)
 
 
+def goes_on(lab: Lab, seconds: float, lost: str | None = None) -> None:
+    """Every site but the lost one must work meanwhile."""
+    began = time.time()
+    sleep(seconds)
+    lab.log("goes_on", began=began, lost=lost)
+
+
 def stands(lab: Lab, since: float, paused: bool = False, exempt: str | None = None) -> None:
     """A pause, or this service's exemption, was confirmed at `since`, and must have been in force since."""
     lab.log("stands", began=since, paused=paused, exempt=exempt)

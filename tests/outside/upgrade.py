@@ -24,7 +24,7 @@ def records(lab: Lab, last_span: int) -> list[Json]:
     answers = [lab.cli("flows", "query", "--all", "--from", "2h", view=site) for site in SITES]
     found = (r for a in answers for r in map(json.loads, a.stdout.splitlines()))
     # Exported records may still be waiting, so they are judged by their numbers.
-    return [r for r in found if r["span"] <= last_span and not r["host"].startswith("exporter-")]
+    return [r for r in found if r["span"] <= last_span and (r["host"] in lab.hosts or "witness" in r["host"])]
 
 
 def filled(fields: Json) -> Json:

@@ -174,19 +174,3 @@ def x_slow_link_of_the_leaders_site(lab: Lab) -> None:
     lab.links(**{lab.nodes[lab.leader]["site"]: (300, 1)})
     sleep(35)
     lab.links()
-
-
-@fault
-def x_slow_disk_of_the_leaders_machine(lab: Lab) -> None:
-    slow = machine(lab.leader)
-    lab.slow_disk(1000, *slow)
-    sleep(35)
-    lab.slow_disk(0, *slow)
-
-
-@fault
-def x_slow_disk_of_a_collector(lab: Lab) -> None:
-    slow = lab.role("collector", "east")[0]
-    lab.slow_disk(1000, slow)
-    sleep(25)
-    lab.slow_disk(0, slow)

@@ -1,0 +1,82 @@
+# The outside check of 0.6.0
+
+No whole run of [the outside check](../tests/outside/README.md) had ever passed, and it had not been run since 0.5.0. A model that wrote none of the product listed the promises afresh, from the brief and the manual, and brought the check up to them.
+
+## The promises
+
+The IDs are those that the judge prints. Those of earlier lists are kept where the promise is the same. "New" is against 0.5.0.
+
+### The brief
+
+| ID | Promise | Where the manual promises less | Judged |
+| --- | --- | --- | --- |
+| B1 | No request is delayed by over 5 ms | A stall can stretch a hold, and a request can meet one at each service | Yes |
+| B2 | At most 2% of a service's requests in a minute are delayed | It counts each instance's own holds, in clock minutes and in the 60 s up to each hold. Its callees' holds come on top | Yes, and a budget of 0.5% |
+| B3, B4 | Both last through crashes and restarts, and a failed agent adds no delay | Holds may start for 50 ms more | Yes |
+| B5 | An acknowledged record survives any one machine | It is kept for a day, and thinned after 15 minutes | Yes |
+| B6 | Each edge has its experiment and its statistic | Seen calls and traced waits have neither, and claim nothing | Yes |
+| B7 | Under 1 claim in 10,000 is false | It trusts the kernel's owners and witnesses | Each claim, but not the rate |
+| B8 | No client sees an older version | Not if all controllers and collectors lose their disks | Yes |
+| B9 | An edge leaves only by a newer, recorded test | The record may have grounds in place of a proof of absence | Yes, but for removal after a day |
+| B10 | Without collectors or budget, experiments pause | Holds go on for 2 s, or 5 s without detectors | Yes |
+| B12 | The map is complete and directed | Rare calls, and those of a shared process, are only seen | That each call is listed |
+| B13 | A daily refresh, 4,000 services, 2 million records a second, and clocks that drift | | No |
+
+### Holds
+
+| ID | Promise | Judged |
+| --- | --- | --- |
+| A1 | A hold lasts 1 to 2.75 ms, and a request meets one at each service, even if it has many exchanges | Against 5 ms |
+| A2, A19 | `status` counts each hold over 5 ms, and its host rests for at least 30 s | Yes |
+| A3 | The 2% also limits an instance's messages and bytes | No |
+| A4 | A callee holds at most 2% of one client's calls, plus four | Yes |
+| A6 | A server that has an agent is held only by that agent | Yes |
+| A9 | Nothing is held for a minute after an agent has lost its counts | Yes |
+| A12 | Holds and failing agents break no request | Yes |
+| A17 | An exempt service's requests and calls are not held, nor a watched one's requests. Only an operator lifts that | Yes |
+| A20 | New: the callers of an instance with no agent share its 2% of each clock minute. Each keeps to 2% of its own calls, in the 60 s up to each hold too | Yes, with two callers |
+| A21 | New: such a hold also counts against the calling service's budget, and as the one hold of its request | Yes |
+| A22 | New: a swap holds a request or its answer, within the same limits | Yes |
+| | The agent cleans up, keeps packets in order, finds services that call themselves, and uses at most a tenth of a core to keep a CPU awake | No |
+
+### Records
+
+| ID | Promise | Judged |
+| --- | --- | --- |
+| R1, R10 | Two machines sync a record before it is acknowledged. A query prints it once, or fails | Yes |
+| R2 | A complete span lacks no connection or request | Yes |
+| R13 | New: connections, counts and trials stay for a day. The times of single messages stay for 15 minutes, and then each start is rounded down to the millisecond | For the length of a run |
+| X1 | An exported record is stored, or counted as dropped. New: it is on two machines within 0.2 s, unless its collector is down or overloaded | Yes |
+| X2 | It is shown once, even if it went to two collectors | Yes |
+
+### Controllers and recovery
+
+| ID | Promise | Judged |
+| --- | --- | --- |
+| C1 to C3 | Holds stop within 2 s of a pause or of the loss of collectors or controllers, and within 5 s of the loss of detectors | Yes |
+| Q7 | `status` says so | That it shows the site as stopped |
+| C4, C14 | A confirmed setting stays. New: no reader gets an earlier revision | Yes |
+| C5, C12 | No version goes back or changes, through any controller | Yes |
+| C9 | The cluster recovers by itself, and etcd's data may be lost at any time | Within a minute |
+| S1 | It goes on without one of three sites, and through the runbook's steps | Yes |
+| S2 | It goes on without any one machine. New: a controller's hung disk doesn't delay publishing | For hanging and slow disks, and for a slow and an overloaded collector |
+| | It aims to acknowledge within 1 s of a failure, and to publish within 5 s | Printed |
+| O | What 0.5.0 stored still opens, and stays whole. Its waiting exports are converted, and its backups restore. Its `waits` and `depends` are stale until they are proved again | Yes |
+| J1, J2 | A host joins with one command, and it and its services stay on the map | Yes |
+| | Nodes can be added, moved and replaced, keys can be revoked, and a lost map can be restored | Only after a lost site, and in faults that run by name |
+
+### Claims and answers
+
+| ID | Promise | Judged |
+| --- | --- | --- |
+| E1, E2, E4 | Anyone can compute a statistic again, and it is over about 12. Each step of a `depends` reaches that alone | Yes |
+| E5, E6 | `calls`, `waits` and `depends` are true. New: they are proved for a server with no agent | Yes |
+| E13 | New: `A drives B` only if requests to A change when A's host calls B | Yes, from an agent without owners and from flow records |
+| E8 | No edge leaves within a day, unless on the stated grounds | Yes |
+| E11, E12 | A recorded call is listed, and no caller is named wrongly | In the last map |
+| G1 | A gain's interval holds the true gain. New: it comes from counted and traced calls | Yes |
+| M1 | Each figure of `health` is true or unknown | Rates, refusals and latencies |
+| M2 to M5 | No counter passes the truth, verdicts on rules are right, and `diff` lists each new edge | Yes |
+| M6 | New: a rate's range holds the mean of the last three minutes, but for one reading in a thousand. Its guess only aims to be within a tenth | Yes |
+| M7 | A blast radius lists each caller, and only one that waits is measured or inferred. New: its ranges are bounds, and a measured share is within about 15% | Yes |
+| | `cause`, `critical`, `move`, `test`, `why`, perimeters and Kubernetes | No |
