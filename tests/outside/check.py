@@ -5,12 +5,13 @@ import os
 import random
 import re
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 
-import judge
 import upgrade
 from cluster import SITES, sh
 from faults import FAULTS
@@ -113,8 +114,8 @@ for thread in lab.threads:
     thread.join()
 lab.close_sites(*(remaining := SITES.keys() - lab.closed_sites))
 lab.log("last", status=lab.https("controller-1", "status"), map=lab.https("controller-1", "map"))
-for site in remaining:
-    lab.read_out(site)
+with ThreadPoolExecutor() as pool:
+    list(pool.map(lab.read_out, remaining))
 for controller in lab.role("controller"):
     lab.log(
         "verify",
@@ -133,6 +134,6 @@ if options.upgrade_from:
         upgrade.restore(lab, *older)
     except Exception:
         lab.log("abandoned", name="restore", why=traceback.format_exc())
-verdict = judge.main()
 sys.stdout.flush()
-os._exit(verdict)
+os.sched_setaffinity(0, lab.cpus)
+os._exit(subprocess.run([sys.executable, "-B", f"{source}/judge.py"]).returncode)

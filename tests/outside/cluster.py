@@ -402,8 +402,13 @@ class Cluster:
         }
 
     def settle(self, limit: float = 60) -> tuple[float, dict[str, str]]:
-        began = time.time()
-        while (problems := self.unwell()) and time.time() < began + limit:
+        """An agent that has lost its counts must wait for a minute, which begins before it first says so."""
+        began, waiting = time.time(), {}
+        while problems := self.unwell():
+            now = time.time()
+            waiting = {n: now for n, why in problems.items() if "waiting out a minute" in why} | waiting
+            if any(now > (waiting[n] + 61 if n in waiting else began + limit) for n in problems):
+                break
             for name in [n for n, p in self.procs.items() if p.poll() is not None]:
                 self.log("crash", node=name, code=self.procs[name].returncode)
                 self.start(name)  # as systemd would

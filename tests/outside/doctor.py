@@ -15,7 +15,7 @@ import numpy as np
 from history import ROW, Json
 
 JUDGE = pathlib.Path(__file__).resolve().parent / "judge.py"
-AT_ONCE = 3
+AT_ONCE = 2
 Lie = Callable[["Copy"], None]
 
 

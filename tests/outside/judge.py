@@ -3,13 +3,16 @@
 import itertools
 import json
 import math
+import multiprocessing
 import socket
 import sys
 from bisect import bisect_left
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
+from cluster import SITES
 from history import ROW, Holds, Json, breach, breaches, events, figures, upgraded_at
 from judge_amounts import judge_amounts
 from judge_delays import judge_delays
@@ -18,8 +21,9 @@ from judge_health import judge_health
 from judge_joining import judge_joining
 from judge_maps import judge_maps, judge_seen_calls
 from judge_monitoring import judge_monitoring
-from judge_records import judge_records
+from judge_records import judge_acknowledged, judge_records, judge_shown
 from judge_settings import judge_settings
+from judge_upgrade import judge_upgrade
 from truth import calls_of
 
 
@@ -78,16 +82,25 @@ def judge_going_on(holds: Holds) -> None:
                 breach("S1 S2 the cluster goes on without a site or a machine", e["t"], f"no {what}")
 
 
-def judge_upgrade() -> None:
-    # The older release promised other things of these answers.
-    for kind in "radius", "rates":
-        events[kind] = [e for e in events[kind] if e["t"] > upgraded_at("controller-1")]
-    for e in events["kept"]:
-        figures["compared_across_releases"] += 1
-        if not e["same"]:
-            breach("O an upgrade keeps everything", e["t"], f'{e["what"]}: {e["before"]} became {e["after"]}')
-    for e in events["upgraded"]:
-        figures["upgraded_records"] = e["records"]
+def apart(judge: Callable[..., Any], *arguments: Any) -> Callable[[], Any]:
+    """Starts a judge in a process of its own. What it returns waits for that, and takes in its findings."""
+    reader, writer = multiprocessing.Pipe(duplex=False)
+
+    def work() -> None:
+        breaches.clear()
+        figures.clear()
+        writer.send((judge(*arguments), breaches, figures))
+
+    def finish() -> Any:
+        result, found, counted = reader.recv()
+        for promise, texts in found.items():
+            breaches[promise] += texts
+        figures.update(counted)
+        return result
+
+    multiprocessing.get_context("fork").Process(target=work, daemon=True).start()
+    writer.close()
+    return finish
 
 
 def main() -> int:
@@ -96,19 +109,24 @@ def main() -> int:
     mesh, rows = events["mesh"][0], np.fromfile("rows", ROW)
     hosts = {int.from_bytes(socket.inet_aton(a), "big"): h for h, a in mesh["hosts"].items()}
     figures["faults"] = len(events["fault"])
-    judge_upgrade()
+    for kind in "radius", "rates":  # of which the older release promised other things
+        events[kind] = [e for e in events[kind] if e["t"] > upgraded_at("controller-1")]
+    sites = [apart(judge_records, rows, hosts, site) for site in SITES]
+    exports, upgrade = apart(judge_exports), apart(judge_upgrade)
     holds = judge_delays(rows, hosts)
-    complete = judge_records(rows, hosts)
-    judge_seen_calls(mesh, rows, hosts, complete)
+    judge_shown()
+    judge_acknowledged()
     judge_maps(mesh)
     judge_settings()
-    judge_exports()
     judge_joining(mesh)
     calls = calls_of(mesh, rows, hosts)
     judge_health(mesh, calls)
     judge_monitoring(mesh, calls)
     judge_amounts(mesh, calls)
     judge_going_on(holds)
+    exports()
+    upgrade()
+    judge_seen_calls(mesh, rows, hosts, {span for complete in sites for span in complete()})
     report_recovery(holds)
     for name in (
         "holds",

@@ -1,14 +1,16 @@
 """Judges the map's gains and rates, and the blast radii that rest on them."""
 import collections
+import functools
 import json
 import math
+from collections.abc import Iterable
 
 import numpy as np
 
 import truth
 from history import Json, breach, events, figures
 from joining import NEW_CALL
-from truth import RENAMED, Calls, is_steady, pair_of
+from truth import RENAMED, Calls, Pair, is_steady, pair_of
 
 END_ERRS = 1 / 40  # each end of a gain's interval, however often it is read
 FALSE_ALARMS = 0.01  # the share of runs in which sound intervals may fail, for each end
@@ -41,35 +43,44 @@ def judge_gains(mesh: Json) -> None:
                 breach("G1 a gain's interval holds it", t, f"{text}; {len(misses[end])} of {len(pairs)} miss")
 
 
+def was_renamed(names: Iterable[str], t: float) -> bool:
+    """Whether a rate of this time may be from the while in which one of the names was nobody's."""
+    faults = (f for f in events["fault"] if "renamed" in f["name"])
+    return bool(RENAMED & {*names}) and any(f["began"] < t < f["t"] + RATE_LAG for f in faults)
+
+
 def judge_rates(mesh: Json, calls: Calls) -> None:
-    """A range holds the mean of three minutes, and a guess is within a tenth of the rate at some time.
+    """A range holds the mean of three minutes or since the last change, and a guess is within a tenth.
 
     Neither says how old its records are, so it passes if it fits any time in the last two minutes.
     """
     times = {pair: rows["start"][rows["sent"] > 0] / 1e6 for pair, rows in calls.items()}
     for service in {callee for _, callee in calls}:
         times["anyone", service] = np.sort(np.concatenate([times[p] for p in calls if p[1] == service]))
+    seconds = np.arange(mesh["epoch"], events["last"][0]["t"])
+    ends = np.arange(1, len(seconds))
+    starts = np.maximum(0, ends - np.arange(BEAT, RANGE_SECONDS + 1, BEAT)[:, None])
+
+    @functools.cache
+    def means(pair: Pair) -> np.ndarray:
+        """For each number of beats, and each second at which they may end."""
+        total = np.searchsorted(times.get(pair, ()), seconds)
+        return (total[ends] - total[starts]) / (ends - starts)
+
     for e in events["rates"]:
-        ends = np.arange(max(e["t"] - RATE_LAG, mesh["epoch"] + 1), e["t"])
+        now = int(e["t"] - mesh["epoch"])
         for said in e["rates"]:
             pair = pair_of(*said["pair"])
             if pair[1] in NEW_CALL or pair[1].startswith("on-exporter-"):  # those are in no log
                 continue
-
-            def means(seconds: float) -> tuple[float, float]:
-                sent, starts = times.get(pair, ()), np.maximum(ends - seconds, mesh["epoch"])
-                true = (np.searchsorted(sent, ends) - np.searchsorted(sent, starts)) / (ends - starts)
-                return 0 if RENAMED & {*pair} else true.min(), true.max()
-
-            least, most = means(RANGE_SECONDS)
-            figures["rate_ranges"] += 1
-            if said.get("low", 0) > most or said.get("high", math.inf) < least:
-                breach(RATE, e["t"], f"{said} misses {least:.2f} to {most:.2f}")
-            if said["guess"]:
-                least, most = means(BEAT)
-                figures["map_rates"] += 1
-                if not least * (1 - RATE_ERROR) <= said["guess"] <= most * (1 + RATE_ERROR):
-                    breach(RATE, e["t"], f"{said} has no guess near {least:.2f} to {most:.2f}")
+            true = means(pair)[:, max(0, now - RATE_LAG):now]
+            is_vacant = list(pair) != said["pair"] or was_renamed(pair, e["t"])  # a name that is nobody's
+            least, most = 0 if is_vacant else true[0].min(), true[0].max()
+            figures.update(rate_ranges=1, map_rates=said["guess"] > 0)
+            if said.get("low", 0) > true.max() or least and said.get("high", math.inf) < true.min():
+                breach(RATE, e["t"], f"{said} misses {true.min():.2f} to {true.max():.2f}")
+            if said["guess"] and not least * (1 - RATE_ERROR) <= said["guess"] <= most * (1 + RATE_ERROR):
+                breach(RATE, e["t"], f"{said} has no guess near {least:.2f} to {most:.2f}")
 
 
 def judge_row(mesh: Json, t: float, row: Json, failed: str) -> None:
@@ -84,11 +95,12 @@ def judge_row(mesh: Json, t: float, row: Json, failed: str) -> None:
     # An estimate divides two rates at each step.
     spread = ((1 + RATE_ERROR) / (1 - RATE_ERROR)) ** (len(row["path"]) - 1 + row["path_has_gaps"])
     estimated = waits if sure else reaches
+    lowest_ceiling = 0 if was_renamed(row["path"], t) else estimated / spread
     for what, said, least, most in (
         ("share", row.get("share"), waits * (1 - SHARE_ERROR), waits * (1 + SHARE_ERROR)),
         ("estimated share", row.get("estimated_share"), estimated / spread, estimated * spread),
         ("lowest share", row.get("share_range", {}).get("low"), 0, reaches * spread),
-        ("highest share", row.get("share_range", {}).get("high"), estimated / spread, 1),
+        ("highest share", row.get("share_range", {}).get("high"), lowest_ceiling, 1),
     ):
         if said is not None:
             figures["radius_shares"] += 1

@@ -11,9 +11,11 @@ import numpy as np
 
 from history import CLAIMS, Json, breach, events, figures
 from joining import NEWCOMERS
+from judge_upgrade import is_older
 from truth import pair_of
 
 HELD_REPLIES = "answers that are due don't leave while a reply is held"
+NEW_FIELDS = {"calls_range", "lead", "grounds", "why_no_gain", "gain_since"}  # of an edge, since 0.5.0
 
 
 def standard_errors(sums: Json, margin: float, bet: str) -> float:
@@ -142,17 +144,11 @@ def truths(mesh: Json) -> dict[str, set[tuple[str, str]]]:
     return {"calls": calls, "reaches": calls, "waits": waits, "depends": depends, "drives": drives}
 
 
-def needs_steps(read: Json, claim: Json) -> bool:
-    """0.4.0 stored only a chain's first step, so an upgrade must make its `depends` stale."""
-    is_older = any(read["t"] < e["t"] or claim["stale"] for e in events["upgraded"])
-    return claim["kind"] == "depends" and not is_older
-
-
 def agree(a: object, b: object) -> bool:
-    """In all fields, except that 0.4.0 doesn't print `few_calls`."""
+    """In all fields, but for those that the older release doesn't print."""
     if isinstance(a, dict) and isinstance(b, dict):
         lone = a.keys() ^ b.keys()
-        return lone <= {"few_calls"} and all(agree(a[field], b[field]) for field in a.keys() - lone)
+        return lone <= NEW_FIELDS and all(agree(a[field], b[field]) for field in a.keys() - lone)
     if isinstance(a, list) and isinstance(b, list):
         return len(a) == len(b) and all(map(agree, a, b))
     return a == b
@@ -201,7 +197,7 @@ def judge_maps(mesh: Json) -> None:
         if e["code"]:
             breach("B6 E1 E2 E4 evidence", e["t"], f'verify through {e["node"]}: {e["answer"]}')
     truth = truths(mesh)
-    judged, before, key = set(), {}, lambda e: (e["from"], e["to"], e["kind"])
+    judged, doubted, before, key = set(), set(), {}, lambda e: (e["from"], e["to"], e["kind"])
     for version, r in sorted(versions.items()):
         found = json.load(open(f'maps/{r["digest"]}.json'))
         edges, removed = ({key(e): e for e in found.get(field, [])} for field in ("edges", "removed"))
@@ -224,11 +220,12 @@ def judge_maps(mesh: Json) -> None:
             if edges[k]["last_confirmed"][:19] < before[k]["last_confirmed"][:19]:
                 breach("B9 an edge leaves only by a newer test", r["t"], f"{k} went back to an older test")
         before = edges
+        doubted |= {k for k, e in edges.items() if e["stale"] and is_older(tests.get(e["experiment"]))}
         for outcome, claim in [("confirmed", e) for e in edges.values()] + [
             ("removed", e) for e in removed.values()
         ]:
-            stepwise = outcome == "confirmed" and needs_steps(r, claim)
-            if (identity := (key(claim), claim["experiment"], claim["statistic"], stepwise)) in judged:
+            stepwise = outcome == "confirmed" and claim["kind"] == "depends"
+            if (identity := (key(claim), claim["experiment"], claim["statistic"])) in judged:
                 continue
             judged.add(identity)
             figures["claims"] += 1
@@ -242,9 +239,13 @@ def judge_maps(mesh: Json) -> None:
                     f'{key(claim)} {claim["experiment"]} in version {version}',
                 )
             figures["removals"] += outcome == "removed"
+            test = tests.get(claim["experiment"])
+            if claim.get("grounds") in ("unconfirmed", "withdrawn") and key(claim) in doubted:
+                if not test or (key(test), test["grounds"]) != (key(claim), claim["grounds"]):
+                    breach("B6 E1 E2 E4 evidence", r["t"], f"{key(claim)} left with no record")
+                continue
             if outcome == "removed" and not claim["to"].startswith("renamed"):
                 breach("E8 no removal within a day", r["t"], f"{key(claim)} was removed")
-            test = tests.get(claim["experiment"])
             sound = (
                 test
                 and test["outcome"] == outcome

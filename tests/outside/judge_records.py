@@ -1,8 +1,6 @@
 """Judges the stored records against what was acknowledged, and against the traffic."""
 import calendar
 import collections
-import glob
-import itertools
 import json
 import re
 import socket
@@ -38,8 +36,7 @@ def outages(host: str) -> list[tuple[float, float]]:
     return [((p["began"] // 5 - 1) * 5e6, p["t"] * 1e6) for p in hit]
 
 
-def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int]]:
-    judge_shown()
+def judge_acknowledged() -> None:
     for q in events["query"]:
         if any(e["site"] == q["site"] and e["t"] < q["t"] for e in events["site_removed"]):
             continue  # until then, a lost site's queries must fail or be whole
@@ -55,13 +52,21 @@ def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int
         if not any(q["site"] == site and q["began"] > last_ack for q in events["query"]):
             breach("B5 R1 R10 acknowledged records survive", 0, f"{site}: the last query was refused")
     figures["acked_records"] = 5 * len(events["ack"])
+
+
+def judge_records(rows: np.ndarray, hosts: dict[int, str], site: str) -> set[tuple[str, int]]:
+    """Judges what this site's hosts recorded, and returns their complete spans."""
+    own = {address: host for address, host in hosts.items() if host[:-1] == site}
+    last = int(rows["start"][-1])
+    rows = rows[np.isin(rows["src"], [*own]) | np.isin(rows["dst"], [*own])]
+    agents = {*own.values()} - {AGENTLESS}
     line = re.compile(
         r'"connection","host":"(\w+)".*?"src":"([\d.]+)".*?"dst_port":(\d+),"src_port":(\d+),'
         r'"start":"(.{19})\.(\d+)Z"(.*)"span":(\d+).*"complete":(.)'
     )
     stored, complete, seconds, channels = collections.defaultdict(list), set(), {}, collections.Counter()
     address = {socket.inet_ntoa(a.to_bytes(4, "big")): a for a in hosts}
-    for text in itertools.chain(*map(open, glob.glob("flows-*.jsonl"))):
+    for text in open(f"flows-{site}.jsonl"):
         if m := line.search(text):
             host, src, port, sport, second, micros, rest, span, whole = m.groups()
             if second not in seconds:
@@ -89,7 +94,7 @@ def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int
     for start, replied, src, dst, sport, port, ok in tcp[
         ["start", "replied", "src", "dst", "sport", "port", "ok"]
     ].tolist():
-        for host in {hosts[dst], hosts.get(src, hosts[dst])} - {AGENTLESS}:
+        for host in {hosts[dst], hosts.get(src, hosts[dst])} & agents:
             made[ends := (host, src, port, sport)] += 1
             whole = (host, start // 5_000_000) in complete and (host, replied // 5_000_000) in complete
             alive = not any(a <= replied and start <= b for a, b in away[host])
@@ -104,7 +109,6 @@ def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int
                         start / 1e6,
                         f"{host} has no record of a connection to {hosts[dst]}:{port}",
                     )
-    last = int(rows["start"][-1])
     for ends, times in stored.items():  # but for those cut short when the traffic was ended
         if made[ends] and sum(t < last - 2e6 for t in times) > made[ends]:
             breach("R10 no record is doubled", times[0] / 1e6, str(ends))
@@ -124,7 +128,7 @@ def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int
                 int(np.searchsorted(sent, b + d) - np.searchsorted(sent, a - d)) for d in (-20_000, 20_000)
             )
             for host, direction in ((hosts[dst], "inbound"), (hosts[src], "outbound")):
-                if (host, span) not in complete or host == AGENTLESS:  # an exporter counts no requests
+                if (host, span) not in complete or host not in agents:  # an exporter counts no requests
                     continue
                 figures["channel_spans_compared"] += 1
                 if not least <= (n := channels[host, direction, src, dst, port, span]) <= most:

@@ -57,11 +57,11 @@ class Lab(Cluster):
             cpu = self.traffic_cpus[
                 {"east0": 0, "east1": 0, "east2": 1, "east3": 1}.get(host, 2) % len(self.traffic_cpus)
             ]
-            cpus = ",".join(map(str, self.cpus)) if mode == "probe" else cpu
-            command = ["taskset", "-c", cpus, "./traffic", mode, *rest]
+            command = ["taskset", "-c", cpu, "./traffic", mode, *rest]
             self.traffic.append(self.spawn(self.addresses[host], command, "logs/traffic.log"))
 
-        run("east0", "probe", "calls/stalls")
+        probe = ["./traffic", "probe", "calls/stalls", str(self.traffic_cpus[-1])]
+        self.traffic.append(subprocess.Popen(["taskset", "-c", ",".join(map(str, self.cpus)), *probe]))
         self.traffic.append(subprocess.Popen(["./traffic", "tap", "calls/left"]))
         processes = {}  # one for each service, but one for a site's sinks, and one for all of north1
         for name, (host, port, calls) in self.services.items():

@@ -1,11 +1,16 @@
 // Stand-in services, their clients, a tap and a stall probe. Shares no code with Ripplemap.
 // Each caller logs three delays that the kernel timed: SYN to SYN-ACK, and each message's write to its
 // arrival.
-//   traffic serve LOG EPOCH PORT[=CALL,...]...           CALL is IP:PORT:CHANCE:N:UNTIL:HOW:WAIT. It moves
-//   round N ports, 20 s on each traffic load LOG IP PORT HIGH LOW PERIOD HOW TURNS   Poisson; the rate
-//   alternates between HIGH and LOW every PERIOD s traffic tap LOG                                      on
-//   the router: logs each reply that was late on leaving its host traffic probe LOG logs each time that a CPU
-//   woke a real-time thread late
+//
+//   traffic serve LOG EPOCH PORT[=CALL,...]...
+//     CALL is IP:PORT:CHANCE:N:UNTIL:HOW:WAIT. It moves round N ports, 20 s on each.
+//   traffic load LOG IP PORT HIGH LOW PERIOD HOW TURNS
+//     Poisson. The rate alternates between HIGH and LOW every PERIOD s.
+//   traffic tap LOG
+//     On the router, logs each reply that was late on leaving its host.
+//   traffic probe LOG LAST
+//     On the router, logs each stall of a CPU. Those up to LAST run the traffic.
+//
 // HOW is n (a new connection), p (a pooled one) or u (UDP). A call with WAIT 0 is made after the answer.
 // A client's request takes TURNS exchanges on one connection, 5 ms apart.
 #include <arpa/inet.h>
@@ -226,6 +231,25 @@ void Tap() {
   }
 }
 
+// Logs each time that this CPU wakes a real-time thread late. If it runs the traffic, the probe does as the
+// traffic does: it ranks just above it, and sends a message, but by a way that has no agent.
+void Probe(int cpu, bool runs_traffic) {
+  cpu_set_t one{};
+  CPU_SET(cpu, &one);
+  sched_setaffinity(0, sizeof one, &one), Priority(runs_traffic ? 11 : 90);
+  int fd = socket(AF_INET, SOCK_DGRAM, 0);
+  sockaddr_in me{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof me;
+  if (bind(fd, (sockaddr*)&me, size) || getsockname(fd, (sockaddr*)&me, &size)) abort();
+  for (int64_t gap[3] = {0, Now(), cpu};;) {
+    gap[0] = gap[1], usleep(400);
+    if (char byte = 0; runs_traffic && sendto(fd, &byte, 1, 0, (sockaddr*)&me, size) > 0)
+      recv(fd, &byte, 1, 0);
+    gap[1] = Now();
+    if (gap[1] - gap[0] > 600) (void)!write(out, gap, sizeof gap);
+  }
+}
+
 int main(int, char** v) {
   out = open(v[2], O_WRONLY | O_CREAT | O_APPEND, 0644);
   Set(socket(AF_INET, SOCK_STREAM, 0), SO_TIMESTAMPNS, 1);  // keeps the kernel stamping
@@ -254,15 +278,6 @@ int main(int, char** v) {
   cpu_set_t cpus;
   sched_getaffinity(0, sizeof cpus, &cpus);
   for (int cpu = 0; mode == "probe" && cpu < CPU_SETSIZE; ++cpu)
-    if (CPU_ISSET(cpu, &cpus))
-      std::thread([=] {
-        cpu_set_t one{};
-        CPU_SET(cpu, &one);
-        sched_setaffinity(0, sizeof one, &one), Priority(90);
-        for (int64_t gap[3] = {0, Now(), cpu};;) {
-          gap[0] = gap[1], usleep(400), gap[1] = Now();
-          if (gap[1] - gap[0] > 600) (void)!write(out, gap, sizeof gap);
-        }
-      }).detach();
+    if (CPU_ISSET(cpu, &cpus)) std::thread(Probe, cpu, cpu <= atoi(v[3])).detach();
   pause();
 }
