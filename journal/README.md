@@ -110,6 +110,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Only the kernel names a caller](only-the-kernel-names-a-caller.md)
 - [Optional calls](optional-calls.md)
 - [The outside check of 0.4.0](outside-check-of-0.4.0.md)
+- [The outside check of 0.6.0](outside-check-of-0.6.0.md)
 - [The outside check of pods, exports and joining](outside-check-of-pods-exports-and-joining.md)
 - [The outside check of pulses and leases](outside-check-of-pulses-and-leases.md)
 - [The outside check of the redesigns](outside-check-of-the-redesigns.md)
