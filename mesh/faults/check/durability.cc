@@ -18,8 +18,9 @@ Micros RetentionOf(const History& events) {
 }
 
 Micros MessageRetentionOf(const History& events) {
+  constexpr Micros kPromised = 15 * ripplemap::kMinute;
   const auto stated = EventsOf(events, Event::kMessageRetention);
-  return stated.empty() ? ripplemap::kDay : stated.front().get().message_retention();
+  return stated.empty() ? kPromised : stated.front().get().message_retention();
 }
 
 // The retention counts from the span's last record.

@@ -403,6 +403,15 @@ TEST_F(VerdictTest, ABatchMayBeThinnedOnlyOnceItsMessagesHaveHadTheirTime) {
   ExpectBreach(kDurability, "is changed");
 }
 
+TEST_F(VerdictTest, MessagesHaveThePromised15MinutesUnlessTheRunSaysOtherwise) {
+  Add(21, "sent { host: 'w' span: 2 digest: 8 rounded_digest: 9 }");
+  const std::string thinned = "query { host: 'w' first_span: 2 end_span: 3 batches { span: 2 digest: 9 } }";
+  Add(915000000, thinned);
+  EXPECT_TRUE(Judge().Kept());
+  Add(914999999, thinned);
+  ExpectBreach(kDurability, "is changed");
+}
+
 TEST_F(VerdictTest, EachCopyIsJudgedByTheTimeOfItsOwnReading) {
   Add(0, "message_retention: 60000000");
   Add(21, "sent { host: 'w' span: 2 digest: 8 rounded_digest: 9 }");
