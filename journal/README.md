@@ -251,7 +251,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A host's address with its subnet's length admitted the subnet](bugs/allow-list-widens-address.md)
 - [Under Istio's ambient mode, every call was ztunnel's](bugs/ambient-mesh-calls-were-ztunnels.md)
 - [An exception in a background task ended its process, or was only logged](bugs/an-exception-in-a-task-ends-the-process.md)
-- [Five answers said more than they knew](bugs/answers-said-more-than-they-knew.md)
+- [Six answers said more than they knew](bugs/answers-said-more-than-they-knew.md)
 - [`init` never renewed the authorities](bugs/authority-never-renewed.md)
 - [The export for Backstage told of no gap](bugs/backstage-export-hides-gaps.md)
 - [The Backstage export gave services the wrong owners](bugs/backstage-owner-mangled.md)

@@ -11,7 +11,6 @@ namespace {
 // down from above, so they hold after any pass.
 constexpr int kMostPasses = 30;
 constexpr double kSettled = 1e-3;
-constexpr double kHighestGain = 1000;
 
 constexpr Interval kNone = Interval::Exactly(0);
 constexpr Interval kAll = Interval::Exactly(1);

@@ -361,6 +361,13 @@ TEST(BlastRadius, PathsThatMayRunSideBySideGiveNoEstimateOfASlowdown) {
   EXPECT_EQ(hit(WithGains(map)).slower_ms(), 150);
 }
 
+TEST(BlastRadius, NamesAClientOfSeveralLostServicesOnce) {
+  pb::Map map;
+  for (const char* service : {"a", "b"}) AddSeen(map, "", service).set_client_address("192.0.2.1");
+  EXPECT_THAT(FindBlastRadius(GraphOf(map), {.names = {"a", "b"}}).summary(),
+              testing::Contains("Other clients: 192.0.2.1."));
+}
+
 TEST(BlastRadius, IdleTrafficThatAKnownCallerAccountsForMakesNoSuspects) {
   pb::Map map;
   AddEdge(map, "orders", "db");

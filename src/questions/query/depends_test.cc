@@ -118,6 +118,17 @@ TEST(Depends, ItsPathGoesThroughTheServicesThatWaitToo) {
               testing::ElementsAre("gate", "b", "proxy", "store"));
 }
 
+// Worst cases multiply along the paths of a large estate.
+TEST(Depends, AnAbsurdUpperEndIsNoCeiling) {
+  pb::Map map = ChainWithGain(1);
+  for (pb::Edge& edge : *map.mutable_edges()) edge.set_gain_high(2e13);
+  const Graph graph = GraphOf(map);
+  EXPECT_THAT(ExplainPair(graph, "web", "store", {}).verdict(), HasSubstr("1.00 (at least 0.75)"));
+  const pb::BlastRadius answer = FindBlastRadius(graph, "store");
+  EXPECT_EQ(std::ranges::find(answer.affected(), "web", &pb::BlastRadius::Hit::service)->words().gain(),
+            "1 (at least 0.75)");
+}
+
 TEST(Depends, HasChangedOnlyIfTheIntervalsPart) {
   const Graph before = GraphOf(ChainWithGain(1));
   EXPECT_EQ(FindDiff(before, GraphOf(ChainWithGain(1.4)), 10).change_count(), 0);

@@ -58,7 +58,8 @@ std::string ExplainGrounds(std::string_view grounds) {
 std::string GainText(const pb::Edge& edge) {
   if (edge.has_why_no_gain()) return RangeText(MeasuredGain(edge));
   if (!IsGainShown(edge.gain(), edge.gain_low())) return GuessedGainText(edge.gain(), MeasuredGain(edge));
-  if (!edge.has_gain_high()) return fmt::format("{:.2f} (at least {:.2f})", edge.gain(), edge.gain_low());
+  if (!MeasuredGain(edge).bounded())
+    return fmt::format("{:.2f} (at least {:.2f})", edge.gain(), edge.gain_low());
   return fmt::format("{:.2f} ({:.2f} to {:.2f})", edge.gain(), edge.gain_low(), edge.gain_high());
 }
 

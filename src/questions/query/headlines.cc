@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <set>
 
 #include "questions/query/moment.h"
 #include "questions/query/unknowns.h"
@@ -133,8 +134,16 @@ void AddEntryPoints(pb::BlastRadius& answer) {
           List(answer.entry_points(), answer.entry_point_count(), DescribeEntryPoint), answer);
 }
 
-std::string DescribeOther(const pb::BlastRadius::OtherClient& other) {
-  return other.owner().empty() ? other.client() : other.owner() + " on " + other.client();
+// A client has an entry for each server that it calls.
+void AddOtherClients(pb::BlastRadius& answer) {
+  std::vector<std::string> names;
+  std::set<std::string> named;
+  for (const pb::BlastRadius::OtherClient& other : answer.other_clients()) {
+    std::string name = other.owner().empty() ? other.client() : other.owner() + " on " + other.client();
+    if (named.insert(name).second) names.push_back(std::move(name));
+  }
+  const size_t count = names.size() + answer.other_client_count() - answer.other_clients_size();
+  AddLine("Other clients", count, List(names, count, std::identity()), answer);
 }
 
 }  // namespace
@@ -155,8 +164,7 @@ void AddHeadlines(pb::BlastRadius& answer) {
   AddLine("By " + answer.by(), answer.group_count(),
           List(answer.groups(), answer.group_count(), std::bind_front(DescribeGroup, answer.has_slow_ms())),
           answer);
-  AddLine("Other clients", answer.other_client_count(),
-          List(answer.other_clients(), answer.other_client_count(), DescribeOther), answer);
+  AddOtherClients(answer);
   AddSuspects(answer);
   AddOptionalCalls(answer.has_slow_ms() ? "Declared optional, but the delay passes"
                                         : "Declared optional, so the failure stops at",

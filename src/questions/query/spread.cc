@@ -157,7 +157,7 @@ void Spread::Describe(ServiceId id, pb::BlastRadius::Hit& hit) const {
   if (const pb::Edge* depends = tie.direct != nullptr ? tie.direct->depends : nullptr) {
     if (!depends->has_why_no_gain()) hit.set_gain(depends->gain());
     hit.set_gain_low(depends->gain_low());
-    if (depends->has_gain_high()) hit.set_gain_high(depends->gain_high());
+    if (MeasuredGain(*depends).bounded()) hit.set_gain_high(depends->gain_high());
   } else if (tie.bound != nullptr && basis != Basis::kMeasured) {
     hit.set_gain_high(tie.bound->gain_high());
   }

@@ -13,8 +13,12 @@ namespace ripplemap::query {
 StepRates RatesOfStep(const Call& step, Interval requests_per_s, Interval requests_range,
                       double callees_per_s);
 
+// Worst cases multiply along the paths of a large estate, and a gain's upper end above this says nothing.
+inline constexpr double kHighestGain = 1000;
+
 inline Interval MeasuredGain(const pb::Edge& depends) {
-  return {depends.gain_low(), depends.has_gain_high() ? depends.gain_high() : Interval::kEndless};
+  const bool has_ceiling = depends.has_gain_high() && depends.gain_high() <= kHighestGain;
+  return {depends.gain_low(), has_ceiling ? depends.gain_high() : Interval::kEndless};
 }
 
 // Whether the bound, which may be null, is far below the gain that waiting for the calls would give. No fixed

@@ -239,8 +239,11 @@ void AddWholeLists(const pb::BlastRadius& answer, Report& report) {
   for (const auto& entry : answer.failed())
     failed.rows.push_back({entry.service(), Percent(entry.share()), Flag(entry.entry_point())});
   Table others = {"Other clients", {"client", "program", "to", "requests_per_s"}};
-  for (const auto& other : answer.other_clients())
-    others.rows.push_back({other.client(), other.owner(), other.to(), Positive(other.requests_per_s())});
+  for (const auto& other : answer.other_clients()) {
+    Cell rate = Positive(other.requests_per_s());
+    if (other.requests_per_s() > 0) rate.text = fmt::format("~{}", rate.text);
+    others.rows.push_back({other.client(), other.owner(), other.to(), rate});
+  }
   Table suspects = {"Perhaps hit, by calls in doubt", {"service"}};
   for (const std::string& name : answer.suspects()) suspects.rows.push_back({name});
   report.tables.insert(

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "questions/query/pair_state.h"
+#include "questions/query/step_rates.h"
 #include "questions/query/unknowns.h"
 #include "questions/report/answers.h"
 
@@ -44,7 +45,7 @@ std::vector<Cell> EdgeRow(const pb::Edge& edge) {
           Positive(edge.calls_per_s()),
           Number(If(edge.has_gain(), edge.gain())),
           Number(If(edge.has_gain(), edge.gain_low())),
-          Number(If(edge.has_gain_high(), edge.gain_high()))};
+          Number(If(query::MeasuredGain(edge).bounded(), edge.gain_high()))};
 }
 
 std::vector<std::string> Summary(const pb::Coverage& answer) {

@@ -16,14 +16,14 @@ const EXTRAPOLATION = "The added times are an extrapolation from a few ms. Timeo
 const questionOf = ({ names: name, scope, version, slow_ms }: Blast) => ({ name, scope, version, slow: slow_ms && `${slow_ms}ms` });
 
 export function affectedCard(blast: Blast, tools?: Child): HTMLElement {
-  const others = blast.other_clients.map(({ client, owner }) => (owner ? `${owner} on ${client}` : client));
+  const others = [...new Set(blast.other_clients.map(({ client, owner }) => (owner ? `${owner} on ${client}` : client)))];
   const line = (tone: string, total: number, meaning: Child) =>
     total > 0 && <p class="more">{badge(tone)} {number(total)}: {meaning}</p>;
   const doubts = [
     line("perhaps", blast.suspect_count, ["traffic of unknown origin may be theirs. ", names(blast.suspects)]),
     line("optional", blast.optional_call_count, [blast.slow_ms ? "calls that the delay passes. " : "calls at which the failure stops. ",
       names(blast.optional_calls.map(({ from, to }) => `${from} → ${to}`), String)]),
-    line("other", blast.other_client_count, ["clients not known to be services. ", names(others, String)]),
+    line("other", others.length + blast.other_client_count - blast.other_clients.length, ["clients not known to be services. ", names(others, String)]),
   ];
   const slower: Column<Hit>[] = blast.slow_ms ? [["Slower by", (hit) => hit.words.slower, "number"]] : [];
   const unknownOnly = blast.affected.length === 0 && blast.suspect_count + blast.other_client_count + blast.optional_call_count > 0;
