@@ -182,6 +182,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 
 ## Open
 
+- [A burst on one connection waited behind a hold at no cost to its client's credit](bugs/a-burst-waits-behind-one-hold.md)
 - [A call between an answer and a goodbye is slow to prove](bugs/call-before-a-goodbye-is-slow-to-prove.md)
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)

@@ -77,3 +77,7 @@ A retention test had failed once under load. Its agent had left a slow first col
 process for up to 2 s at random, about once a second. That failed 13 tests of the collector and the leader: their calls had the product's limit of 1 s, or the leader's clock ran on in real time.
 Now the tests' links wait two minutes, the leader's clock moves only when told, and no test assumes which collector an agent uses. Both suites then passed under the same stops.
 One more such assumption showed later, at a load of 350.
+
+## Again for 0.6.0
+
+`ripplemesh bench failover --cuts --services 1000 --hosts 200 --rate 3e4 --sites 2 --seed 1` ran once on five cores, and was stopped after 23 faults. The longest wait of a batch was 0.69 s, and a change was read after at most 3.22 s. The aims are 1 s and 5 s.

@@ -72,8 +72,11 @@ With the older test of waits, which needed far more marks, the same setting prov
 | --- | --- | --- | --- |
 | `--seconds 300 --seed 3`: 98 random faults | 78 | 0 | 0 |
 | `--isolate containers --holder-seconds 110`, with 16 drills that pause or freeze agents | 116 | 2 | 0 |
+| Later, `--holder-seconds 110 --seconds 340 --seed 1`: 175 random faults | 45 | 0 | 0 |
+| The same with 16 drills that pause, freeze agents, or stop or split the collectors | 56 | 2 | 1, [at a callee with an agent](bugs/a-burst-waits-behind-one-hold.md) |
 
-No holder changed in the first, most likely because its leaders kept failing. Each run broke another promise. The first gave an older revision of the settings once, under a partial cut of the controllers.
+No holder changed in the first, most likely because its leaders kept failing. Each of the first two runs broke another promise. The first gave an older revision of the settings once, under a partial cut of the controllers.
 The second lacked connections on the hosts whose containers call each other, as 0.5.0 does with no such host.
+The later two kept every other promise. In the third, nobody held for that host after its first change, since each new leader begins the minute's wait again.
 
 The simulator doesn't follow which of a caller's requests are open, so it holds more than the kernel.

@@ -103,3 +103,4 @@ Multiples of 1,000 cost as many bits as any number, so a column can now have a u
 With `--seconds 300 --seed 11`, all 63,420 acknowledged records came through 33 faults, and 5,328 of their batches' copies were thinned. **That run broke the promise of recovery**, as nodes kept missing each other's deadlines.
 The machine's host was taking a third of its CPU. Two runs with `--upgrade-from` failed alike in that hour while every collector was still 0.5.0's, so we blame the machine.
 A later run, with `--seconds 240 --seed 11` on five such cores, kept every promise, with 90,280 records and 8,974 thinned copies. But it got through only 21 faults, so both should be repeated on a quiet machine.
+On one, `--seconds 100 --seed 7 --upgrade-from` 0.5.0 kept every promise through 99 faults, in one run.

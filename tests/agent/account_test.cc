@@ -52,6 +52,17 @@ TEST_F(PacketTest, WhatWaitsBehindAHeldRequestIsPaidForOrEndsTheHold) {
   EXPECT_EQ(path_.programs().counters().cut_holds, 1U);
 }
 
+TEST_F(PacketTest, AFifthMessageEndsAHoldThoughTheBudgetWouldCoverIt) {
+  AllowHolds(kEven, 0);
+  Frame last = HeldRequest();
+  SleepFor(kMillisecond);
+  for (int message = 2; message <= 4; ++message)
+    EXPECT_EQ(path_.Receive(last = last.Then(kData, 100)).verdict, kHeld);
+  EXPECT_EQ(path_.programs().counters().cut_holds, 0U);
+  path_.Receive(last.Then(kData, 100));
+  EXPECT_EQ(path_.programs().counters().cut_holds, 1U);
+}
+
 TEST_F(PacketTest, AClientWhoseReplyWasSentAgainIsLeftAloneForAWhile) {
   AllowHolds(0, 0);
   const Frame request = NewRequest();

@@ -104,7 +104,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
     NoteJumbo(skb, visit);
     if (CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit)) TryHold(skb, visit, flow);
     if (visit->waits && visit->covered && visit->cost.messages != 0)
-      visit->covered = AskCaller(visit, flow, kPaysToWait);
+      visit->covered = AddToHold(flow) && AskCaller(visit, flow, kPaysToWait);
   }
   if (flow->owed_us != 0 && StartsMessage(visit) && !visit->on_answer) HoldOwedAnswer(skb, visit, flow);
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
