@@ -30,4 +30,10 @@ These are the seconds of traffic until each test had what it wanted. The old and
 
 In all but the first row, the new build also lacks the governor's pacing. The three changes were not run apart. [In the simulator](../drives.md#faster-holds-for-short-tests) they cost nothing.
 
-A host whose timers are always too late holds nothing, so the tests still fail there.
+Each test then passed seven runs of seven on a crowded machine, with up to a fifth of its time stolen. The first took 67 to 122 s, and the second 57 to 77 s.
+
+## What is left
+
+A host whose timers are always too late holds nothing, and a third overrun rests it for eight minutes, so the tests can still fail. On that crowded machine, one of two 180 s runs of `ripplemesh run` on the same mesh proved only two of its four `drives`. Both holders had two overruns.
+
+The demo with softflowd proved one edge in each of two runs, after 190 s and 230 s. The longer run had 600 s, and ended with two more near their threshold. Its services get their requests over few pooled connections, which earn about 0.3 holds a second. So the tutorial now uses the tests' mesh.
