@@ -40,4 +40,4 @@ In the first run the checker saw five of the seven long holds. The longest took 
 That meets the aim of 80%, also against the best simulation of any of these builds, which had 115. 0.4.0 had 16 long holds in 8,977. No claim was false.
 All 83 gains that were checked lay in their intervals, but the median interval was 11 times as wide as its gain, where the simulator's is under twice. We did not find out why.
 
-The four runs took 46 core-hours. The run on 1,000 machines, which waited for this aim, is still to be made.
+The four runs took 46 core-hours. [A run on 500](a-thousand-machines.md) followed.
