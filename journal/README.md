@@ -209,6 +209,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 
 ## Closed as a stated limit
 
+- [On a starved machine, a plain server's rule is in doubt](bugs/a-starved-server-seems-to-lead.md)
 - [With its callees' holds, over 2% of a service's requests are delayed](bugs/callees-holds-add-up.md)
 - [A noisy service's ended dependency stays on the map](bugs/ended-dependency-of-a-noisy-service-stays.md)
 - [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)

@@ -109,5 +109,5 @@ The bank's run also showed two faults, which were mended and not measured again.
 
 A server's verdict holds for all its clients. The bet knows which client set off each relay, but the map doesn't, so a Redis with one job queue leaves in doubt the rules between those that only use it as a cache.
 A poller is missed if its server has no agent, takes over 400 requests a second, or has many other late answers and few jobs. So is one whose results are polled for too.
-A pool with no free connection has the records of a standby, so a rule is in doubt while that lasts, and for a while after.
+A pool with no free connection has the records of a standby, so a rule is in doubt while that lasts, and for a while after. So has [a client of a starved server](bugs/a-starved-server-seems-to-lead.md).
 The detector now sorts each server's messages once in each span. We have not measured that cost.

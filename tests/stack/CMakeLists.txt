@@ -10,3 +10,5 @@ ripple_python_test(monitoring CORES 2)
 ripple_python_test(portable CORES 2)
 # Beside compilers each hold tells less, and the tutorial waits for a chain to be proved.
 ripple_python_test(manual TIMED)
+# On a starved machine a plain server's answers are so late that its client has the records of a worker.
+ripple_python_test(waiting TIMED)

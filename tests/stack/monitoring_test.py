@@ -11,9 +11,6 @@ class MonitoringTest(unittest.TestCase):
     def test_figures_match_the_callers_own_and_a_broken_rule_alerts(self) -> None:
         subprocess.run([sys.executable, "-B", SOURCE / "monitoring_scene.py"], check=True)
 
-    def test_no_rule_is_kept_while_a_server_waits_for_a_client(self) -> None:
-        subprocess.run([sys.executable, "-B", SOURCE / "waiting_scene.py"], check=True)
-
     def test_the_pages_pause_stops_real_holds(self) -> None:
         subprocess.run([sys.executable, "-B", SOURCE / "page_scene.py"], check=True)
 
