@@ -99,3 +99,4 @@ The IDs are those that the judge prints. Those of earlier lists are kept where t
 | Three hosts held a reply for 6 ms and counted no overrun, one of them at an exempt service | All three began within 1 ms and ended within 0.6 ms, on one CPU, and no other message moved there meanwhile. Independent coins don't do that. The probe had the highest priority and sent nothing, so it missed whatever stopped the traffic. The cause wasn't found | On the traffic's CPUs the probe ranks just above the traffic, and sends a message by a way that has no agent |
 | An agent was not well a minute after the upgrade | It had been killed as it started, and was waiting out the minute that the manual demands | That minute counts from when the agent first says so |
 | The upgrade changed catalogs, settings and versions | `footprints` are now `instances`, as the changelog says, and 0.5.0 doesn't print the new fields | Those fields are named, and all else must be equal |
+| Five of 84,387 ranges missed, all for one call. It had stopped five minutes before, and after several changes of leader it still read "1 to 47 a second" | They are wrong, and not by sampling error. But the manual allows one reading in a thousand, and the judge allowed none | It prints each miss, and fails above one in a thousand |

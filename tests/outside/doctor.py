@@ -60,6 +60,16 @@ def rates(copy: Copy) -> Iterator[Json]:
     return (said for e in copy.of("rates") for said in e["rates"] if said["pair"] == ["anyone", "frugal"])
 
 
+def ranges(end: str, factor: float) -> Lie:
+    """Changes all of one service's ranges, since one in a thousand may miss."""
+
+    def lie(copy: Copy) -> None:
+        for said in (said for said in rates(copy) if end in said):
+            said[end] *= factor
+
+    return lie
+
+
 def rows_of(failed: str) -> Callable[[Copy], Iterator[Json]]:
     return lambda copy: (row for e in copy.of("radius") if e["name"] == failed for row in e["affected"])
 
@@ -155,8 +165,8 @@ LIES = {
     "a median is too high": ("M1", scaled(health_of("patron"), "p50_ms", 1.6)),
     "a rate is too low": ("M6", scaled(rates, "guess", 0.8)),
     "a rate is too high": ("M6", scaled(rates, "guess", 1.2)),
-    "a range ends too low": ("M6", scaled(rates, "high", 0.5)),
-    "a range begins too high": ("M6", scaled(rates, "low", 2)),
+    "a range ends too low": ("M6", ranges("high", 0.5)),
+    "a range begins too high": ("M6", ranges("low", 2)),
     "each caller takes the whole budget of a host with no agent": ("B2", second_holder),
     "a neighbour's call is said to be driven": ("B7", false_drives),
     "starts are rounded too early": ("R2", rounded_early),

@@ -15,7 +15,7 @@ from truth import RENAMED, Calls, Pair, is_steady, pair_of
 END_ERRS = 1 / 40  # each end of a gain's interval, however often it is read
 FALSE_ALARMS = 0.01  # the share of runs in which sound intervals may fail, for each end
 RATE_ERROR, RATE_LAG, BEAT = 0.1, 120, 15  # docs/questions.md; the last two are seconds
-RANGE_SECONDS = 180
+RANGE_SECONDS, RANGE_ERRS = 180, 1 / 1000  # docs/questions.md
 SHARE_ERROR = 0.15  # docs/questions.md
 RATE, RADIUS = "M6 a rate is right or unknown", "M7 a blast radius is right"
 
@@ -67,6 +67,7 @@ def judge_rates(mesh: Json, calls: Calls) -> None:
         total = np.searchsorted(times.get(pair, ()), seconds)
         return (total[ends] - total[starts]) / (ends - starts)
 
+    misses = []
     for e in events["rates"]:
         now = int(e["t"] - mesh["epoch"])
         for said in e["rates"]:
@@ -78,9 +79,15 @@ def judge_rates(mesh: Json, calls: Calls) -> None:
             least, most = 0 if is_vacant else true[0].min(), true[0].max()
             figures.update(rate_ranges=1, map_rates=said["guess"] > 0)
             if said.get("low", 0) > true.max() or least and said.get("high", math.inf) < true.min():
-                breach(RATE, e["t"], f"{said} misses {true.min():.2f} to {true.max():.2f}")
+                misses.append((e["t"], f"{said} misses {true.min():.2f} to {true.max():.2f}"))
             if said["guess"] and not least * (1 - RATE_ERROR) <= said["guess"] <= most * (1 + RATE_ERROR):
                 breach(RATE, e["t"], f"{said} has no guess near {least:.2f} to {most:.2f}")
+    figures["ranges_that_missed"] = len(misses)
+    for t, text in misses:
+        if len(misses) > RANGE_ERRS * figures["rate_ranges"]:
+            breach(RATE, t, text)
+        else:
+            print(text)
 
 
 def judge_row(mesh: Json, t: float, row: Json, failed: str) -> None:
