@@ -116,3 +116,8 @@ A host's span has records of many pairs of addresses, each with three vectors, a
 | Due calls proved | 74.5%, 79.0% | 78.1%, 78.0% | no lower |
 
 0.5.0 filled its 12 cores and fell behind, so it would have needed more.
+
+A later try at three runs each, of 6ff57dd6 and 798d02c9, **gave no figures,** so the table above is still all that we have. We had allowed too little time:
+
+- With `--seed 21 --feed FILE`, both commits simulated their 180 s side by side on 32 cores, after about eight minutes of building. 798d02c9 took about 12 minutes, and 6ff57dd6 had not finished when we stopped it about 14 minutes in. No timed run began.
+- `bench exports --seed 7304 --services 1000 --hosts 400 --rate 5e5 --spans 3 --delay 10 --nfcapd` ran three times for each commit, and all six runs passed our limit of 85 s. Our filter lost their output, so we don't know how far they got.
