@@ -94,3 +94,31 @@ These are single runs, side by side, of "Trace no call that is made in a crowd o
 | the passive list by owner, which has no evidence and no `waits` | 100 / 92% | 100 / 94% | 100 / 96% | 100 / 98% | 0 of 902 |
 
 So 0.3.0 passes 0.2.0's 15 minutes within 120 s, or 7.5 times sooner.
+
+## 0.6.0 after a simulated day
+
+A day of the usual mesh would take each build over six hours of a core, so these are smaller: `generate --services 120 --hosts 45 --rate 10000 --seed 60112`, once each.
+Each build ran its own simulator, and only 0.6.0's has pools' ports, mixed sizes and links between threads. Its stalls were off unless a row says otherwise. Its build was 0efee140.
+
+`first-map` can't read today's meshes, so the first table uses the mesh that it generates. That has 532 calls, and a tenth of its requests are pooled.
+
+| share of all `calls` | 15 minutes | an hour | 12 hours | a day | `waits` after a day | strong `depends`, after 15 minutes and a day | holds in the day |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `first-map` | 20.3% | 26.9% | 36.1% | 39.3% | | | 5.9 million |
+| 0.5.0 | 58.5% | 74.1% | 88.3% | **91.9%** | 32.9% | 45.9%, 80.4% | 10.0 million |
+| 0.6.0 | 55.6% | 68.6% | 85.2% | **88.0%** | 48.4% | 58.2%, 79.9% | 1.0 million |
+
+The second uses today's generator, with 85% of links pooled. We stopped these after 12 hours for lack of CPU.
+
+| share of all `calls` | 15 minutes | an hour | 12 hours | strong `depends`, after an hour and 12 |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 47.5% | 64.2% | 74.7% | 38.0%, 49.7% |
+| 0.6.0 | 48.4% | 62.6% | 73.0% | 43.6%, 57.5% |
+| 0.6.0 with stalls | 46.9% | 61.5% | 71.6% | 43.6%, 57.0% |
+
+**So the main number fell, by two to four points.** Both releases prove over 99% of the due calls, and the loss is among the rare ones. 0.6.0 uses 5% of the budget, where 0.5.0 used 52%, over half of that on pulses.
+Two changes are the likely causes, and we did not run them apart: [dear wishes are capped](pricing-marks.md), and no proof is lent between connections. The next thing to try is to lift the cap on hosts that have had no overrun.
+In the first table, `first-map` made one false claim, a `precedes`, and the others none.
+
+An hour of `generate --services 400 --hosts 150 --rate 100000 --seed 60113` on 45e8a4db, with stalls, proved 1,241 calls (66%) and 298 of 457 strong `depends` (65%). None of 3,157 `calls`, `waits` and `depends` was false.
+Of 779 gains, 772 lay in their intervals, whose median width was 1.65 times the gain. An hour of the second mesh above under `--placebo` made no claim. The count of 30,000 claims of each kind was not repeated.

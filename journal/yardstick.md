@@ -79,3 +79,8 @@ For 17 it said that the service gets too few requests to delay one. That is misl
 | 393c6668 | 36 | 6 | 7 | 16 | 1,507 | 0 |
 
 So the sounder rules prove fewer dependencies of real software, as the simulator predicted. We did not find out which of the governor's changes ended the refusals.
+
+## 0.6.0 on the bank
+
+0efee140 ran once for 20 minutes, on five cores that lost 8% of their time. It proved 36 of 38 `calls`, 27 of 34 `waits` and 74 of 89 `depends`, of which 30 were direct, and nothing false. It had 55 of those `depends` after five minutes, and all after twelve.
+One of 2,127 holds lasted over 5 ms. `why` gave the true obstacle for 7 of the 15 missed pairs. Four more were gaining evidence, and for four its reason was not borne out. The run with `--stalls` was not repeated on this build.
