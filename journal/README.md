@@ -186,10 +186,10 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A call between an answer and a goodbye is slow to prove](bugs/call-before-a-goodbye-is-slow-to-prove.md)
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
-- [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
 - [A service's rates are near 0 just after it gets its name back](bugs/rate-is-low-after-a-name-returns.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
+- [A call that has stopped keeps a rate through changes of leader](bugs/stopped-call-keeps-a-rate.md)
 
 ## Partly fixed
 
@@ -201,6 +201,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
 - [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [The outside check failed programs that kept their promises](bugs/outside-check-demanded-too-much.md)
+- [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [Most parsers had no fuzzer](bugs/parsers-without-fuzzers.md)
 - [A request of many exchanges counts as several](bugs/paused-request-held-over-5-ms.md)
 - [The agent's qdisc clashed with the CNI bandwidth plugin's](bugs/qdisc-clashes-with-bandwidth-plugin.md)

@@ -100,3 +100,40 @@ The IDs are those that the judge prints. Those of earlier lists are kept where t
 | An agent was not well a minute after the upgrade | It had been killed as it started, and was waiting out the minute that the manual demands | That minute counts from when the agent first says so |
 | The upgrade changed catalogs, settings and versions | `footprints` are now `instances`, as the changelog says, and 0.5.0 doesn't print the new fields | Those fields are named, and all else must be equal |
 | Five of 84,387 ranges missed, all for one call. It had stopped five minutes before, and after several changes of leader it still read "1 to 47 a second" | They are wrong, and not by sampling error. But the manual allows one reading in a thousand, and the judge allowed none | It prints each miss, and fails above one in a thousand |
+
+## The runs
+
+All had `--scale 0.1`, which is about 2,400 messages a second, on a 32-core virtual machine that was also building and running other clusters. The full load was not tried.
+Only the last two are of the release's code, 45e8a4db. The others' programs were built from the main branch at about the commit given.
+
+| Code | Run | Cores | Result |
+| --- | --- | --- | --- |
+| e4b451f9 | Two faults, to bring the check up | 4 | **Failed** by the check's own mistakes, and had no hold by a caller |
+| e4b451f9 | All 57 faults, with the lost site. Seed 601 | 4 | **Failed** on the ranges, the ceiling and the three replies of 6 ms. Today's judge still fails it for those replies, since it has the old probe's log |
+| Between those above and below | The upgrade and two faults. Seed 602 | 4 | **Failed** on the ranges, the agent's minute and the new fields |
+| 0efee140 | The upgrade and all 56 faults. Seed 603 | 4 | **Failed** on the new fields, and on the five ranges of a call that had stopped |
+| 45e8a4db | The upgrade and all 56 faults. Seed 604 | 8 | **Passed,** in 31 minutes |
+| 45e8a4db | A hanging disk, lost detectors and the lost site. Seed 605 | 4 of the same 8 | **Passed** |
+
+Neither of the last two was repeated. The judge was not changed after either had ended, but it got its allowance for ranges while the first was running, and that run needed it.
+25 of its 84,943 ranges missed, all for one call that ran at 70 a second for 10 s. They read "56 to 96" or "50 to 110", which is right for that time. The judge's shortest window is 15 s, and saw at most 46.
+
+| The upgrade and 56 faults, on 45e8a4db | Result |
+| --- | --- |
+| 3,816,941 messages, with 3,806 holds, 52 of them by callers | No hold was over 5 ms, and no request was held twice at one service |
+| The most of an instance's requests that were held | 1.78% in a clock minute, and 1.67% in the 60 s up to a hold. It was 2.16% in the 60 s from one, which is not promised |
+| 68 faults or pauses that must stop the holds | All did so in time, and 35 came during holds |
+| 188,070 acknowledged records, and 3,865,284 connections at either end | None was lost or doubled. Half of the connections were over 15 minutes old |
+| 252,240 exported records | 247,388 were stored. 784 of the rest were lost where the manual needs no count, and the others were withheld or counted |
+| 172,945 records of 0.5.0 | They were the same after the upgrade, and at the end. Its backup restored |
+| 462 claims, with 147 `depends` and 2 `drives` | None was false, and each statistic was computed again. None of 28 ends of gains missed |
+| 2,451 reads of 815 versions, and 833 confirmed changes | None went back |
+
+`doctor.py` told 23 lies in the short run's history, and the judge noticed 20. The other three made a figure too low within 90 s of the traffic's start, where two minutes of lag allow that. In the long run's history it noticed those three too.
+
+## What passed, but is slow or wrong
+
+- [A call that had stopped still had a rate](bugs/stopped-call-keeps-a-rate.md) five minutes later, and [a name that returns has none](bugs/rate-is-low-after-a-name-returns.md) at first.
+- While the last two runs shared their cores, one had no new version for 71 s, around a pause and a power cut of the controllers. Within the same minutes the other took 28 s to publish a version, with no fault in force. We take the shared CPUs for the cause, without proof.
+- An emptied controller caught up at 75 files a second, so it needed up to 56 s on four crowded cores. An overloaded collector needed up to 42 s to be well again. The check allows 60 s, and the manual gives no time.
+- The overloaded collector logged about 7,000 lines, since two causes of an incomplete span took turns.

@@ -1,6 +1,9 @@
 # No full run of the outside check has passed on the last fixes
 
-State: open
+State: partly fixed
+
+**Since then,** [a whole run with an upgrade has passed](../outside-check-of-0.6.0.md#the-runs) on 45e8a4db, and so has a shorter one with a lost site. Both had `--scale 0.1`, and a judge that allows more of rates than it did.
+No single run with all faults and the lost site has passed. One run had three delays of 6 ms whose cause wasn't found. The rest of this file is the first report.
 
 **Found by** the outside check, on f758b769, with 50 faults at `--scale 0.1` and the seed 392057. The machine was also building and running other clusters.
 
