@@ -184,6 +184,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 
 - [A burst on one connection waited behind a hold at no cost to its client's credit](bugs/a-burst-waits-behind-one-hold.md)
 - [A call between an answer and a goodbye is slow to prove](bugs/call-before-a-goodbye-is-slow-to-prove.md)
+- [`cause` names a healthy database in calm minutes](bugs/cause-names-a-healthy-database.md)
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
