@@ -83,4 +83,6 @@ So the sounder rules prove fewer dependencies of real software, as the simulator
 ## 0.6.0 on the bank
 
 0efee140 ran once for 20 minutes, on five cores that lost 8% of their time. It proved 36 of 38 `calls`, 27 of 34 `waits` and 74 of 89 `depends`, of which 30 were direct, and nothing false. It had 55 of those `depends` after five minutes, and all after twelve.
-One of 2,127 holds lasted over 5 ms. `why` gave the true obstacle for 7 of the 15 missed pairs. Four more were gaining evidence, and for four its reason was not borne out. The run with `--stalls` was not repeated on this build.
+One of 2,127 holds lasted over 5 ms. `why` gave the true obstacle for 7 of the 15 missed pairs. Four more were gaining evidence, and for four its reason was not borne out.
+
+45e8a4db then ran for 10 minutes with `--stalls 1`, on an otherwise idle machine. It proved 73 `depends` and nothing false, and none of its 1,466 holds lasted over 5 ms. Those stalls strike one CPU at a time, so they are milder than a throttled machine's.
