@@ -77,7 +77,7 @@ void KeepThoseBelow(const Graph& graph, ServiceId asked, std::vector<Culprit>& c
 std::vector<ServiceId> PathTo(const Culprit& culprit, ServiceId top) {
   const absl::flat_hash_map<ServiceId, ServiceId> next(culprit.affected.begin(), culprit.affected.end());
   std::vector<ServiceId> path = {top};
-  while (next.contains(path.back())) path.push_back(next.at(path.back()));
+  while (path.size() <= next.size() && next.contains(path.back())) path.push_back(next.at(path.back()));
   return path.back() == culprit.service ? path : std::vector<ServiceId>();
 }
 
@@ -199,11 +199,12 @@ class Rivals {
     return found == edges_.end() ? kNone : found->second;
   }
 
-  // The same evidence, blamed on a server of the culprit's.
+  // The same evidence, blamed on a server of the culprit's. In a ring, that server is among the affected.
   static Culprit Below(const Culprit& culprit, ServiceId server) {
     Culprit rival = culprit;
     rival.service = server;
     rival.evidence.resize(rival.own_evidence);
+    std::erase_if(rival.affected, [&](const auto& step) { return step.first == server; });
     rival.affected.emplace(rival.affected.begin(), culprit.service, server);
     return rival;
   }

@@ -28,7 +28,7 @@ struct Culprit {
   pb::Change::Kind kind = pb::Change::NONE;
   std::vector<const ChangedEdge*> evidence;  // its own, the gravest first, and then that of the affected
   size_t own_evidence = 0;
-  // The nearest first, each with the next service on its way down.
+  // The nearest first, each with the next service on its way down. They form a tree whose root is `service`.
   std::vector<std::pair<ServiceId, ServiceId>> affected;
   double weight = 0;
   bool is_silent = false;  // its hosts send no records, and what it calls has fallen idle

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <array>
+#include <random>
+#include <set>
 
 #include "engine/health/exchanges.h"
 #include "questions/query/saved_maps.h"
@@ -67,6 +70,8 @@ class CauseTest : public testing::Test, query::SavedMaps {
     change.mutable_now()->set_waited_s(ms / 10);
     return change;
   }
+
+  void ForgetEdges() { counts_.Clear(); }
 
   pb::Causes Ask(const std::string& service = "") { return FindCauses(*this, graph_, service, 10); }
   std::vector<std::string> Named(const std::string& service = "") {
@@ -272,6 +277,46 @@ TEST_F(CauseTest, ASlowFrontIsNamedWithAllThatItCallsOverUnixSockets) {
   deepest.set_unix_socket(true);
   EXPECT_THAT(Named(), ElementsAre("web", "api", "db"));
   EXPECT_THAT(Ask().causes(2).path(), ElementsAre("web", "api", "db"));
+}
+
+TEST_F(CauseTest, ARivalInARingIsNotAmongItsOwnAffected) {
+  Slow("", "web", 600);
+  Edge("web", "api").set_unix_socket(true);
+  Slow("api", "web", 600);
+  const pb::Causes answer = Ask();
+  ASSERT_THAT(Named(), ElementsAre("web", "api"));
+  EXPECT_THAT(answer.causes(1).affected(), ElementsAre("web"));
+  EXPECT_THAT(answer.causes(1).path(), ElementsAre("web", "api"));
+}
+
+TEST_F(CauseTest, OnAnyGraphEachPathEndsAtItsCauseAndPassesNoServiceTwice) {
+  const std::array names = {"web", "api", "db", "mail", "worker", "queue", "batch"};
+  const std::array kinds = {pb::Change::NONE, pb::Change::SLOW, kRefused, kUnanswered, kStopped};
+  std::mt19937 random(1);
+  int paths = 0;
+  for (int trial = 0; trial < 2000; ++trial) {
+    ForgetEdges();
+    const uint32_t sparseness = 2 + random() % 6;
+    for (const char* from : names) {
+      for (const char* to : names) {
+        if (random() % sparseness != 0) continue;
+        const pb::Change::Kind kind = kinds[random() % kinds.size()];
+        pb::Change& change = kind == pb::Change::SLOW ? Slow(from, to, static_cast<float>(random() % 900))
+                                                      : Edge(from, to, kind);
+        change.set_unix_socket(random() % 3 == 0);
+        if (kind == pb::Change::NONE && random() % 3 == 0) change.clear_now();
+      }
+    }
+    const pb::Causes answer = Ask(trial % 2 == 0 ? "" : names[random() % names.size()]);
+    for (const pb::Causes::Cause& cause : answer.causes()) {
+      ASSERT_THAT(cause.affected(), testing::Not(testing::Contains(cause.service())));
+      if (cause.path().empty()) continue;
+      ++paths;
+      ASSERT_EQ(*cause.path().rbegin(), cause.service());
+      ASSERT_EQ(std::set(cause.path().begin(), cause.path().end()).size(), cause.path_size());
+    }
+  }
+  EXPECT_GT(paths, 1000);
 }
 
 TEST_F(CauseTest, OfServicesThatStopOnlyTheTopIsNamed) {
