@@ -66,6 +66,11 @@ struct HostSum {
   // Throws Error if Encode didn't write the bytes.
   void AddEncoded(std::string_view bytes, SpanId origin);
 
+  // A measure of its memory, in rows of about 100 bytes.
+  size_t weight() const;
+  // That of an encoded sum, without decoding it. Throws like AddEncoded.
+  static size_t WeightOf(std::string_view bytes);
+
   absl::flat_hash_map<Key, Row> rows;
   SpanCount spans;
   std::map<uint16_t, SpanCount> spans_called;  // by port

@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint8_t kUdpTag = 4;  // above the direction
 constexpr size_t kRowColumns = 5;
+constexpr size_t kRowsPerOwner = 8;  // in memory
 
 void PutRows(const HostSum& sum, SpanId origin, ColumnWriter& out) {
   std::vector<std::pair<Route, const HostSum::Row*>> rows;
@@ -65,7 +66,28 @@ Destination SocketIn(std::string_view bytes) {
   return {in.GetAddress(), static_cast<uint16_t>(in.Get(16)), in.Get(8) != 0};
 }
 
+pb::StoredSum Parse(std::string_view bytes) {
+  pb::StoredSum stored;
+  if (!stored.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      std::cmp_not_equal(stored.calls_size(), stored.owner_count()))
+    throw Error("a sum of records is malformed");
+  return stored;
+}
+
+size_t Weigh(size_t rows, size_t ports, size_t owners, size_t proxied) {
+  return rows + ports + kRowsPerOwner * (owners + proxied);
+}
+
 }  // namespace
+
+size_t HostSum::weight() const {
+  return Weigh(rows.size(), spans_called.size(), owners.size(), proxied.size());
+}
+
+size_t HostSum::WeightOf(std::string_view bytes) {
+  const pb::StoredSum stored = Parse(bytes);
+  return Weigh(stored.row_count(), stored.port_count(), stored.owner_count(), stored.proxied_size());
+}
 
 std::string HostSum::Encode(SpanId origin) const {
   pb::StoredSum stored;
@@ -97,10 +119,7 @@ std::string HostSum::Encode(SpanId origin) const {
 }
 
 void HostSum::AddEncoded(std::string_view bytes, SpanId origin) {
-  pb::StoredSum stored;
-  if (!stored.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      std::cmp_not_equal(stored.calls_size(), stored.owner_count()))
-    throw Error("a sum of records is malformed");
+  const pb::StoredSum stored = Parse(bytes);
   ColumnReader in(stored.columns());
   if (stored.row_count() > 0) AddRows(in, stored.row_count(), origin, *this);
   for (uint32_t i = 0; i <= stored.port_count(); ++i) {

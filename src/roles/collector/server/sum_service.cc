@@ -16,7 +16,7 @@ class SumService final : public pb::Sums::Service {
  public:
   SumService(Disk& disk, BatchStore& store, const SpanLedger& ledger, const SiteBadge& badge,
              std::function<bool()> caught_up)
-      : sums_(disk, store),
+      : sums_(disk, store, {}),
         store_(store),
         ledger_(ledger),
         badge_(badge),
@@ -41,8 +41,11 @@ class SumService final : public pb::Sums::Service {
 
   grpc::Status Sum(grpc::ServerContext* context, const pb::SumRequest* request,
                    grpc::ServerWriter<pb::SumReply>* writer) override {
-    return Serve(*context,
-                 [&] { sums_.Sum(*request, [&](const pb::SumReply& reply) { writer->Write(reply); }); });
+    return Serve(*context, [&] {
+      sums_.Sum(*request, [&](const pb::SumReply& reply) {
+        if (!writer->Write(reply)) throw Error("the client has left");
+      });
+    });
   }
 
  private:

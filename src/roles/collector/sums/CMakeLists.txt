@@ -1,1 +1,1 @@
-ripple_library(collector_sums DEPS collector_store sums tasks)
+ripple_library(collector_sums DEPS collector_store sums tasks TEST_DEPS collector_testing)

@@ -15,7 +15,10 @@ using LogSizes = std::map<SegmentId, uint64_t>;
 struct SumBlock {
   static constexpr SegmentId kParts = 8;
   static constexpr SegmentId kLongest = kParts * kParts;
-  static constexpr std::string_view kSuffix = ".sums1";
+  static constexpr std::string_view kSuffix = ".sums2";
+
+  // A file of the first version is never up to date, but its sums serve to write the next.
+  static bool CanRead(std::string_view file) { return file.ends_with(kSuffix) || file.ends_with(".sums1"); }
 
   SegmentId first = 0;  // a multiple of its length
   SegmentId length = 1;

@@ -1,5 +1,7 @@
 #include "roles/collector/sums/sum_store.h"
 
+#include <atomic>
+
 #include "formats/records/intake_host.h"
 #include "formats/sums/host_sum.h"
 #include "plumbing/base/clock.h"
@@ -92,11 +94,15 @@ class SumStore::Summer {
     SpanSet wanted;  // and not yet found
     SpanSet uncounted;
     HostSum sum;
+    bool abandoned = false;  // it is only counted from here on
     std::vector<std::pair<SpanId, uint32_t>> batches;
   };
+  using Entry = std::pair<const StintKey, Total>;
+  // Takes a sum that has outgrown the limits, on any of the threads. Returns whether the rest is wanted.
+  using Spill = std::function<bool(const Entry&)>;
 
-  Summer(SumStore& sums, const LogSizes& logs, size_t threads)
-      : sums_(sums), logs_(logs), threads_(threads) {}
+  Summer(SumStore& sums, const LogSizes& logs, size_t threads, Spill spill)
+      : sums_(sums), logs_(logs), threads_(threads), spill_(std::move(spill)) {}
 
   std::map<StintKey, Total> Run(const pb::SumRequest& request) && {
     for (const pb::Stint& stint : request.stints()) {
@@ -108,10 +114,10 @@ class SumStore::Summer {
     for (const SumBlock& block : BlocksOf(SumBlock::kLongest, logs_, {0, kMaxSpan})) Visit(block);
     Pieces loose;
     for (const pb::Piece& piece : request.pieces()) {
-      Total& total = totals_[KeyOf(piece)];
-      total.source = piece.source();
-      total.batches.emplace_back(piece.span(), piece.batches_size());
-      loose[&total].push_back(&piece);
+      Entry& entry = *totals_.try_emplace(KeyOf(piece)).first;
+      entry.second.source = piece.source();
+      entry.second.batches.emplace_back(piece.span(), piece.batches_size());
+      loose[&entry].push_back(&piece);
     }
     Read(loose);
     for (const auto& [key, total] : totals_) {
@@ -121,7 +127,7 @@ class SumStore::Summer {
   }
 
  private:
-  using Pieces = std::map<Total*, std::vector<const pb::Piece*>>;
+  using Pieces = std::map<Entry*, std::vector<const pb::Piece*>>;
 
   static Error Gone(const std::string& host) { return Error("a batch of {} is damaged or gone", host); }
 
@@ -153,18 +159,37 @@ class SumStore::Summer {
   }
 
   void Take(const pb::Holdings& saved, const SumBlock& block) {
-    std::vector<std::pair<Total*, const pb::Stint*>> jobs;
+    std::vector<std::pair<Entry*, const pb::Stint*>> jobs;
     for (const pb::Stint& stint : saved.stints()) {
       const auto found = totals_.find(KeyOf(stint));
       if (found == totals_.end()) continue;
       const SpanSet spans = ReadSpans(stint.spans());
       Count(stint, spans, found->second);
-      if (!icl::contains(found->second.wanted, spans)) continue;
+      if (!icl::contains(found->second.wanted, spans) || stint.sum().empty() ||
+          HostSum::WeightOf(stint.sum()) > sums_.limits_.of_stint)
+        continue;
       found->second.wanted -= spans;
-      jobs.emplace_back(&found->second, &stint);
+      jobs.emplace_back(&*found, &stint);
     }
-    ForEach(jobs.size(),
-            [&](size_t i) { jobs[i].first->sum.AddEncoded(jobs[i].second->sum(), block.spans().lower()); });
+    ForEach(jobs.size(), [&](size_t i) {
+      Grow(*jobs[i].first,
+           [&](HostSum& sum) { sum.AddEncoded(jobs[i].second->sum(), block.spans().lower()); });
+    });
+  }
+
+  // The only way by which a sum grows. One thread at a time for each entry.
+  void Grow(Entry& entry, const std::function<void(HostSum&)>& add) {
+    Total& total = entry.second;
+    if (total.abandoned) return;
+    const size_t before = total.sum.weight();
+    add(total.sum);
+    const size_t weight = total.sum.weight();
+    const size_t in_all = weight_ += weight - before;
+    if (weight <= sums_.limits_.of_stint && in_all <= sums_.limits_.in_all) return;
+    total.abandoned = !spill_(entry);
+    if (total.abandoned) total.wanted.clear();
+    total.sum = {};
+    weight_ -= weight;
   }
 
   void Take(const pb::Inventory& inventory) {
@@ -176,7 +201,7 @@ class SumStore::Summer {
       Total& total = found->second;
       if (icl::contains(total.uncounted, piece.span()))
         total.batches.emplace_back(piece.span(), piece.batches_size());
-      if (icl::contains(total.wanted, piece.span())) pieces[&total].push_back(&piece);
+      if (icl::contains(total.wanted, piece.span())) pieces[&*found].push_back(&piece);
       total.uncounted -= piece.span();
       total.wanted -= piece.span();
     }
@@ -189,9 +214,11 @@ class SumStore::Summer {
       for (const pb::Piece* piece : jobs[i].second) {
         if (piece->host() == kIntakeHost) continue;
         for (const uint32_t index : piece->batches()) {
-          const auto bytes = sums_.store_.Read({piece->span(), piece->host(), piece->boot()}, index);
-          if (!bytes) throw Gone(piece->host());
-          jobs[i].first->sum.Add(DecodeOutline(*bytes));
+          Grow(*jobs[i].first, [&](HostSum& sum) {
+            const auto bytes = sums_.store_.Read({piece->span(), piece->host(), piece->boot()}, index);
+            if (!bytes) throw Gone(piece->host());
+            sum.Add(DecodeOutline(*bytes));
+          });
         }
       }
     });
@@ -205,12 +232,15 @@ class SumStore::Summer {
   SumStore& sums_;
   const LogSizes& logs_;
   const size_t threads_;
+  const Spill spill_;
   std::map<StintKey, Total> totals_;
+  std::atomic<size_t> weight_ = 0;  // of all their sums
 };
 
-SumStore::SumStore(Disk& disk, BatchStore& store) : disk_(disk), store_(store) {
+SumStore::SumStore(Disk& disk, BatchStore& store, Limits limits)
+    : disk_(disk), store_(store), limits_(limits) {
   for (const Disk::Entry& file : disk.List()) {
-    if (file.name.ends_with(SumBlock::kSuffix)) files_.insert(file.name);
+    if (SumBlock::CanRead(file.name)) files_.insert(file.name);
   }
 }
 
@@ -253,17 +283,24 @@ void SumStore::Sum(const pb::SumRequest& request, const std::function<void(const
   absl::flat_hash_map<SpanId, uint32_t> batches;
   for (const pb::Piece& piece : request.counted_pieces()) batches[piece.span()] += piece.batches_size();
   size_t bytes = 0;
-  for (const auto& [key, total] : Summer(*this, logs, kQuestionThreads).Run(request)) {
-    for (const auto& [span, count] : total.batches) batches[span] += count;
-    if (total.sum.spans.count == 0) continue;
-    pb::Stint& stint = *reply.add_stints();
-    stint.set_host(key.first);
-    stint.set_source(total.source);
-    stint.set_sum(total.sum.Encode(0));
+  absl::Mutex mutex;  // guards `reply`, `bytes` and `send`
+  const auto add = [&](const Summer::Entry& entry) {
+    pb::Stint stint;
+    stint.set_host(entry.first.first);
+    stint.set_source(entry.second.source);
+    stint.set_sum(entry.second.sum.Encode(0));
+    const absl::MutexLock lock(&mutex);
     bytes += stint.sum().size();
-    if (bytes < kReplyBytes) continue;
-    send(std::exchange(reply, {}));
-    bytes = 0;
+    *reply.add_stints() = std::move(stint);
+    if (bytes >= kReplyBytes) {
+      send(std::exchange(reply, {}));
+      bytes = 0;
+    }
+    return true;
+  };
+  for (const Summer::Entry& entry : Summer(*this, logs, kQuestionThreads, add).Run(request)) {
+    for (const auto& [span, count] : entry.second.batches) batches[span] += count;
+    if (entry.second.sum.spans.count > 0) add(entry);
   }
   reply.mutable_batches()->insert(batches.begin(), batches.end());
   send(reply);
@@ -277,12 +314,12 @@ void SumStore::Write(const SumBlock& block, const LogSizes& logs) {
   pb::Holdings holdings = std::move(surveyor).Finish();
   pb::SumRequest request;
   *request.mutable_stints() = holdings.stints();
-  auto totals = Summer(*this, logs, /*threads=*/1).Run(request);
+  auto totals = Summer(*this, logs, /*threads=*/1, [](const Summer::Entry&) { return false; }).Run(request);
   for (pb::Stint& stint : *holdings.mutable_stints()) {
     Summer::Total& total = totals.at(KeyOf(stint));
     std::ranges::sort(total.batches);
     for (const auto& [span, count] : total.batches) stint.add_batches(count);
-    stint.set_sum(total.sum.Encode(block.spans().lower()));
+    if (!total.abandoned) stint.set_sum(total.sum.Encode(block.spans().lower()));
   }
   if (!store_.sound() || !store_.unread().empty() || store_.epoch() != epoch)
     throw Error("the disk has failed meanwhile");

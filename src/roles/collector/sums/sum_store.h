@@ -14,11 +14,18 @@ namespace ripplemap {
 
 // Sums a store's records. Its files only spare it reading them, so a missing or damaged one costs only time.
 // A file has 1, 8 or 64 minutes, and its name has a hash of their logs' sizes, so a late batch outdates it.
-// Thread-safe.
+// Traffic decides how many routes there are, so a sum that outgrows the limits is sent in parts, and is left
+// out of a file. Thread-safe.
 class SumStore {
  public:
-  // Both must outlive it.
-  SumStore(Disk& disk, BatchStore& store);
+  // On HostSum::weight, for each question and for the writing of a file. One batch may pass them.
+  struct Limits {
+    size_t of_stint = size_t{1} << 16;
+    size_t in_all = size_t{1} << 20;
+  };
+
+  // The references must outlive it.
+  SumStore(Disk& disk, BatchStore& store, Limits limits);
 
   // Without sums.
   pb::Holdings Survey(SpanRun spans);
@@ -40,6 +47,7 @@ class SumStore {
 
   Disk& disk_;
   BatchStore& store_;
+  const Limits limits_;
   std::set<std::string> last_wanted_;  // by Maintain
   absl::Mutex mutex_;
   std::set<std::string> files_ ABSL_GUARDED_BY(mutex_);
