@@ -25,17 +25,21 @@ size_t FingerprintOf(const pb::HostSummary::Source& source) {
 }  // namespace
 
 bool Sightings::Tell(size_t fingerprint, SpanId span) {
-  const auto [entry, added] = told_.try_emplace(fingerprint, span);
-  if (!added && span - entry->second < kRetoldSpans) return false;
-  entry->second = span;
+  const auto found = told_.find(fingerprint);
+  if (found != told_.end() && span - found->second < kRetoldSpans) return false;
+  Remember(fingerprint, span);
   return true;
 }
 
-pb::HostSummary Sightings::FindNew(const HostSpan& span) {
-  if (span.span - swept_ >= kRetoldSpans) {
-    absl::erase_if(told_, [&](const auto& entry) { return span.span - entry.second >= kRetoldSpans; });
-    swept_ = span.span;
+void Sightings::Remember(size_t fingerprint, SpanId span) {
+  if (span - swept_ >= kRetoldSpans) {
+    absl::erase_if(told_, [&](const auto& entry) { return span - entry.second >= kRetoldSpans; });
+    swept_ = span;
   }
+  if (told_.size() < kMostRemembered || told_.contains(fingerprint)) told_[fingerprint] = span;
+}
+
+pb::HostSummary Sightings::FindNew(const HostSpan& span) {
   TrafficSummary traffic;
   traffic.Add(span);
   pb::HostSummary all = traffic.Take();
@@ -70,10 +74,10 @@ void DoubtNames(pb::HostSummary& sightings) {
 void Sightings::NoteTold(const pb::HostSummary& summary, SpanId span) {
   for (const pb::HostSummary::Flow& flow : summary.flows()) {
     const size_t fingerprint = FingerprintOf(flow);
-    told_[fingerprint] = span;
-    for (const HostId client : flow.clients()) told_[absl::HashOf(fingerprint, client)] = span;
+    Remember(fingerprint, span);
+    for (const HostId client : flow.clients()) Remember(absl::HashOf(fingerprint, client), span);
   }
-  for (const pb::HostSummary::Source& source : summary.sources()) told_[FingerprintOf(source)] = span;
+  for (const pb::HostSummary::Source& source : summary.sources()) Remember(FingerprintOf(source), span);
 }
 
 }  // namespace ripplemap

@@ -13,6 +13,8 @@ class Sightings {
  public:
   // A call is told again after this long, so the mapper's time for it is never further behind.
   static constexpr Micros kRetoldAfter = 5 * kMinute;
+  // These take 2 MiB. A call that finds no room is told whenever it is seen.
+  static constexpr size_t kMostRemembered = 100'000;
 
   // As in pb::HostReport::sightings. The span need not be complete.
   pb::HostSummary FindNew(const HostSpan& span);
@@ -21,6 +23,7 @@ class Sightings {
  private:
   // Whether it was not told lately. From here on it counts as told.
   bool Tell(size_t fingerprint, SpanId span);
+  void Remember(size_t fingerprint, SpanId span);
 
   absl::flat_hash_map<size_t, SpanId> told_;
   SpanId swept_ = 0;

@@ -35,6 +35,18 @@ class Sighting : public testing::Test {
                          .socket = {.port = 8003}};
 };
 
+TEST_F(Sighting, ACrowdIsToldWholeButRememberedOnlyAsFarAsThereIsRoom) {
+  constexpr uint32_t kBeyond = 500;
+  span_.owners = {{}};
+  span_.channels.clear();
+  for (uint32_t i = 0; i < Sightings::kMostRemembered + kBeyond; ++i)
+    span_.other.emplace_back(visit_).peer_address = Address::FromV4(0x0b000000 + i);
+  Sightings sightings;
+  const int all = sightings.FindNew(span_).flows_size();
+  EXPECT_GE(all, span_.other.size());
+  EXPECT_EQ(sightings.FindNew(span_).flows_size(), all - Sightings::kMostRemembered);
+}
+
 TEST_F(Sighting, AnOwnerlessCallIsListedUnderTheHolderOfItsAddress) {
   span_.owners = {{}, {.services = {7}}};
   span_.channels = {{.service = 3, .uses = {{.requests = 1, .holder = 1}}}};

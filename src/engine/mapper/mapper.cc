@@ -319,7 +319,7 @@ std::vector<Absorption> Mapper::AbsorbAll(std::span<const pb::HostReport> report
   for (size_t i = 0; i < reports.size(); ++i) {
     try {
       outcomes[i].counted = Absorb(reports[i]);
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       outcomes[i].flaw = error.what();
     }
   }

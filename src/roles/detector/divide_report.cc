@@ -18,4 +18,10 @@ pb::DividedReport DivideReport(pb::HostReport report, uint32_t shards) {
   return divided;
 }
 
+pb::DividedReport DivideEncodedReport(const std::string& bytes, uint32_t shards) {
+  pb::HostReport report;
+  report.ParseFromString(bytes);
+  return DivideReport(std::move(report), shards);
+}
+
 }  // namespace ripplemap::detector

@@ -17,11 +17,18 @@ constexpr size_t kBytesPerRequest = 4 * kMebibyte;
 }  // namespace
 
 void LateReports::Add(HostId host, SpanId span, pb::HostSummary sightings) {
-  pb::HostReport& report = entries_.emplace_back(Entry{.serial = ++last_serial_}).report;
+  pb::HostReport report;
   report.set_host(host);
   report.set_span(span);
   report.set_late(true);
   *report.mutable_sightings() = std::move(sightings);
+  entries_.push_back({.report = report.SerializeAsString(), .serial = ++last_serial_});
+  bytes_ += entries_.back().report.size();
+}
+
+void LateReports::clear() {
+  entries_.clear();
+  bytes_ = 0;
 }
 
 void LateReports::EndPast(HostId host, PastBounds bounds) {
@@ -41,14 +48,15 @@ bool LateReports::full() const {
     return static_cast<uint64_t>(entries_.end() -
                                  std::ranges::upper_bound(entries_, serial, {}, &Entry::serial));
   };
-  return count_after(taken_serial_) >= kMostWaiting || count_after(saved_serial_) >= kMostUnsaved;
+  return bytes_ >= kMostBytes || count_after(taken_serial_) >= kMostWaiting ||
+         count_after(saved_serial_) >= kMostUnsaved;
 }
 
 void LateReports::AddTo(pb::SyncRequest& request, uint32_t shards) const {
   size_t bytes = 0;
   for (const Entry& entry : entries_) {
     if (entry.serial <= taken_serial_ || bytes >= kBytesPerRequest) continue;
-    pb::DividedReport& divided = *request.add_late_reports() = DivideReport(entry.report, shards);
+    pb::DividedReport& divided = *request.add_late_reports() = DivideEncodedReport(entry.report, shards);
     divided.set_ends_past(entry.ends_past);
     divided.set_first_kept_span(entry.bounds.first_kept);
     divided.set_first_held_span(entry.bounds.first_held);
@@ -85,8 +93,11 @@ void LateReports::Follow(const pb::SyncReply& reply, bool new_term, Micros now) 
   }
   // Without a sweep, the next detector only looks further back.
   std::erase_if(entries_, [&](const Entry& entry) {
-    return now - entry.first_taken_at.value_or(now) > kKeptFor &&
-           (entry.serial <= saved_serial_ || entry.swept_at != 0);
+    const bool is_old = now - entry.first_taken_at.value_or(now) > kKeptFor;
+    const bool goes =
+        entry.serial <= saved_serial_ ? is_old || bytes_ > kMostBytes / 2 : is_old && entry.swept_at != 0;
+    if (goes) bytes_ -= entry.report.size();
+    return goes;
   });
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <string>
 
 #include "engine/catalog/catalog.h"
 #include "plumbing/base/time.h"
@@ -19,10 +20,13 @@ struct PastBounds {
 };
 
 // Reports that are out of their host's order. A leader saves reports in the order in which it took them, so
-// one is saved once a later report's position is. Until then, and for some minutes in any case, a new leader
-// gets it again. Times are by the steady clock. Not thread-safe.
+// one is saved once a later report's position is. Until then a new leader gets it again, and for some minutes
+// more if there is room. Times are by the steady clock. Not thread-safe.
 class LateReports {
  public:
+  // Traffic decides a report's size. Saved ones make room beyond this, and unsaved ones make it full.
+  static constexpr size_t kMostBytes = size_t{64} << 20;
+
   void Add(HostId host, SpanId span, pb::HostSummary sightings);
   // Tells that the reports so far have all that is left of the host's past.
   void EndPast(HostId host, PastBounds bounds);
@@ -33,11 +37,11 @@ class LateReports {
 
   void AddTo(pb::SyncRequest& request, uint32_t shards) const;
   void Follow(const pb::SyncReply& reply, bool new_term, Micros now);
-  void clear() { entries_.clear(); }
+  void clear();
 
  private:
   struct Entry {
-    pb::HostReport report;
+    std::string report;  // a HostReport, whose bytes take a small part of a message's memory
     bool ends_past = false;
     PastBounds bounds;
     Micros swept_at = 0;
@@ -49,6 +53,7 @@ class LateReports {
   void FollowSaves(const pb::SyncReply& reply);
 
   std::deque<Entry> entries_;
+  size_t bytes_ = 0;  // of their reports
   uint64_t last_serial_ = 0;
   // The rest are of this term.
   uint64_t taken_serial_ = 0;

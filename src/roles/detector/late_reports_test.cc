@@ -30,6 +30,23 @@ TEST(LateReports, AreKeptForAsLongAsTheirLeaderSavesNothing) {
   EXPECT_FALSE(IsSentAgain(/*leader_saves=*/true));
 }
 
+TEST(LateReports, LargeOnesMakeItFullUntilTheyAreSaved) {
+  LateReports late;
+  pb::HostSummary crowd;
+  crowd.add_flows()->set_path(std::string(LateReports::kMostBytes / 8, 'x'));
+  int added = 0;
+  for (; !late.full() && added < 20; ++added) late.Add(0, 1, crowd);
+  EXPECT_EQ(added, 8);
+  pb::SyncReply reply;
+  reply.set_late_serial(added);
+  reply.add_assignments()->set_received(1);
+  late.Follow(reply, /*new_term=*/false, kDay);
+  EXPECT_TRUE(late.full());
+  reply.mutable_assignments(0)->set_saved(2);
+  late.Follow(reply, /*new_term=*/false, kDay + kSecond);
+  EXPECT_FALSE(late.full());
+}
+
 // A report comes each minute for three hours, and each leader lasts five minutes. Returns how many the next
 // one gets. `saved` gives the saved position from the time.
 int KeptThroughShortTerms(const std::function<void(LateReports&)>& add,

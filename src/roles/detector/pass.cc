@@ -217,7 +217,12 @@ void Pass::GatherReplyTrials(SpanId span, std::span<Job> jobs) const {
   for (const size_t live : live_windows_) {
     if (!windows_[live].listing) continue;
     sites.push_back(std::async(std::launch::async, [&, site = windows_[live].site] {
-      return site->ReadReplyTrials(*timeline_->At(span), span, clients);
+      try {
+        return site->ReadReplyTrials(*timeline_->At(span), span, clients);
+      } catch (const std::exception& error) {
+        LogWarning("a site's trials were not read", {{"span", span}, {"error", error.what()}});
+        return TrialsByHost();
+      }
     }));
   }
   for (std::future<TrialsByHost>& site : sites) {
@@ -320,6 +325,12 @@ void Pass::AnalyzeHost(SpanId span, Job job) {
   if (host.stopped || !given) return;
   const HostSpanCopies& copies = *job.copies;
   const Micros start = clock_.Steady();
+  const auto note = [&](const std::exception& error) {
+    failures_.Increment();
+    host.failure = error.what();
+    LogWarning("a span was not analysed",
+               {{"host", catalog_->host(host.cursor.host).name()}, {"span", span}, {"error", error.what()}});
+  };
   try {
     std::optional<HostSpan> tested = job.tested ? ResolveToTest(job.records, *given->catalog) : std::nullopt;
     if (!tested) {
@@ -339,12 +350,15 @@ void Pass::AnalyzeHost(SpanId span, Job job) {
     ++analysed_;
     analysed_for_ += clock_.Steady() - start;
   } catch (const Error& error) {
-    failures_.Increment();
-    host.failure = error.what();
-    LogWarning("a span was not analysed",
-               {{"host", catalog_->host(host.cursor.host).name()}, {"span", span}, {"error", error.what()}});
+    note(error);
     host.stopped = span > LiveFrom();
     if (!host.stopped) std::erase(host.spans, span);
+  } catch (const std::exception& error) {
+    // This is a defect, which the next try or detector would meet too. The Rereader finds who called.
+    note(error);
+    host.stopped = true;
+    workload_.FinishUntested(host.cursor, span, /*portion=*/{}, {});
+    workload_.ReplaceAnalyzer(host.cursor);
   }
 }
 

@@ -53,8 +53,9 @@ void Rereader::Step() {
   try {
     if (looks) return FindDueMinutes(view);
     if (due_.empty()) return ReadHistory(std::move(view));
-    Reread(view, due_.extract(std::prev(due_.end())).value());
-  } catch (const Error& error) {
+    const SpanId minute = due_.extract(std::prev(due_.end())).value();
+    if (!Reread(view, minute)) due_.insert(minute);
+  } catch (const std::exception& error) {
     LogWarning("late records were not looked for", {{"site", name_}, {"error", error.what()}});
   }
 }
@@ -154,7 +155,7 @@ void Rereader::ReadHistory(Workload::View view) {
     return FirstUnsought(cursor) >= minute + kMinuteSpans;
   });
   history_next_ = minute + kMinuteSpans;
-  history_next_ = Reread(view, minute);
+  history_next_ = Reread(view, minute).value_or(minute);
 }
 
 // A host that has been away since it joined its group has another analyzer, and has joined a later one.
@@ -180,7 +181,7 @@ void Rereader::FinishSweep(const Workload::View& view) {
 }
 
 // One host's unreadable span holds up no other.
-SpanId Rereader::Reread(const Workload::View& view, SpanId first) {
+std::optional<SpanId> Rereader::Reread(const Workload::View& view, SpanId first) {
   std::vector<std::string> names;
   for (const Workload::Cursor& cursor : view.cursors) {
     if (first < EndListed(cursor, first)) names.push_back(view.catalog->host(cursor.host).name());
@@ -207,12 +208,16 @@ SpanId Rereader::Reread(const Workload::View& view, SpanId first) {
       if (has_turn && !waits) continue;
       for (const Source source : {Source::kAgent, Source::kExporter}) {
         if (!workload_.HasNews(cursor, name_, span, found->second, source)) continue;
+        if (!workload_.TakesLateReports()) {
+          if (!failed_before) failed_.erase(first);
+          return std::nullopt;
+        }
         try {
           const HostSpan records =
               site_.ReadRecorded(listing, *view.timeline->At(span, cursor.host), cursor.host, span, source);
           workload_.FinishLate(cursor, name_, span, RecordedPortion(found->second, source),
                                sightings.FindNew(records));
-        } catch (const Error& error) {
+        } catch (const std::exception& error) {
           failure = error.what();
         }
       }

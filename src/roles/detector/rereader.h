@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -44,8 +45,9 @@ class Rereader {
   void ReadHistory(Workload::View view);
   void FinishPasts(const Workload::View& view);
   void FinishSweep(const Workload::View& view);
-  // Returns the next span after the minute in which the site may have any record.
-  SpanId Reread(const Workload::View& view, SpanId first);
+  // Returns the next span after the minute in which the site may have any record, or nothing if the rest of
+  // the minute must wait until the workload takes late reports again.
+  std::optional<SpanId> Reread(const Workload::View& view, SpanId first);
   // The host's spans in that minute from this one on may yet get their turn.
   SpanId EndOutOfTurn(const Workload::Cursor& cursor, SpanId minute) const;
   // As far as the host's spans in that minute may be out of turn or overdue.

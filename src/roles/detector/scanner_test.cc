@@ -134,6 +134,17 @@ TEST_F(Detecting, AnUnreadableSpanIsTriedAgainAndInTheEndSkipped) {
   EXPECT_EQ(counted_[1], AllThrough(20));
 }
 
+TEST_F(Detecting, ASpanThatMeetsADefectCostsOnlyItsOwnTests) {
+  site("east").has_visitors = true;
+  site("east").poisoned = {{"h0", kStart + 2}};
+  RunThrough(20);
+  std::vector<SpanId> others = AllThrough(20);
+  std::erase(others, 2);
+  EXPECT_EQ(counted_[0], others);
+  EXPECT_EQ(counted_[1], AllThrough(20));
+  EXPECT_THAT(late_[0], testing::Contains(2));
+}
+
 TEST_F(Detecting, ALostSiteStallsNoOtherAndCatchesUp) {
   RunThrough(1);
   site("west").down = true;

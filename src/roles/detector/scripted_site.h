@@ -103,6 +103,7 @@ struct ScriptedSite final : Site {
   HostSpan Complete(const Catalog& catalog, HostId host, SpanId span) {
     if (unreadable.contains({catalog.host(host).name(), span})) throw Error("no copy can be read");
     if (thinned.contains({catalog.host(host).name(), span})) throw MessagesExpired("it is thinned");
+    if (poisoned.contains({catalog.host(host).name(), span})) throw std::out_of_range("map::at");
     ++reads;
     on_read();
     if (host == 0) catalog_versions.push_back(catalog.data().version());
@@ -165,7 +166,7 @@ struct ScriptedSite final : Site {
   std::function<void()> on_read = [] {};  // as a span is decoded for its tests
   size_t connections = 0;
   Micros sealed_after = kSealGrace;
-  std::set<std::pair<std::string, SpanId>> unsealed, lossy, unreadable, thinned;
+  std::set<std::pair<std::string, SpanId>> unsealed, lossy, unreadable, thinned, poisoned;
   std::atomic<int> fetches = 0;
   std::atomic<int> reads = 0;
   std::vector<uint32_t> catalog_versions;  // for each of host 0's spans

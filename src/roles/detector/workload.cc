@@ -15,6 +15,7 @@ namespace {
 
 // For each host, of those that the leader has, and again of those that it lacks.
 constexpr size_t kKeptReports = 24;
+constexpr size_t kKeptBytes = 16 * kMebibyte;  // likewise. One report may pass it
 constexpr size_t kReportBytesPerRequest = 16 * kMebibyte;
 constexpr double kNewestLoadWeight = 0.3;
 
@@ -26,10 +27,7 @@ Workload::Report::Report(pb::HostReport report, uint32_t shards)
       divided(DivideReport(std::move(report), shards)) {}
 
 pb::DividedReport Workload::Report::DividedFor(uint32_t shards) const {
-  if (std::cmp_equal(divided.shares().sizes_size(), shards)) return divided;
-  pb::HostReport report;
-  report.ParseFromString(whole);
-  return DivideReport(std::move(report), shards);
+  return std::cmp_equal(divided.shares().sizes_size(), shards) ? divided : DivideEncodedReport(whole, shards);
 }
 
 void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros now) {
@@ -45,8 +43,10 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros 
     next = received + 1;
     forgotten = received;
   }
-  while (!reports.empty() && (reports.front().span <= assignment.saved() ||
-                              (reports.size() > kKeptReports && reports.front().span <= received))) {
+  const auto is_one_too_many = [this] {
+    return reports.front().span <= received && (reports.size() > kKeptReports || BytesAfter(-1) > kKeptBytes);
+  };
+  while (!reports.empty() && (reports.front().span <= assignment.saved() || is_one_too_many())) {
     forgotten = std::max(forgotten, reports.front().span);
     reports.pop_front();
   }
@@ -62,8 +62,15 @@ void Workload::Host::MarkDone(const std::string& site, SpanId span, Portion port
   recorded_at = now;
 }
 
+size_t Workload::Host::BytesAfter(SpanId span) const {
+  size_t bytes = 0;
+  for (const Report& report : reports) bytes += report.span > span ? report.whole.size() : 0;
+  return bytes;
+}
+
 bool Workload::Host::Backlogged() const {
-  return reports.size() >= kKeptReports && reports[reports.size() - kKeptReports].span > received;
+  return (reports.size() >= kKeptReports && reports[reports.size() - kKeptReports].span > received) ||
+         BytesAfter(received) >= kKeptBytes;
 }
 
 pb::SyncRequest Workload::MakeRequest() const {
@@ -241,6 +248,11 @@ Micros Workload::SweptAt(const std::string& site) const {
 void Workload::FinishSweep(const Cursor& cursor, const std::string& site, Micros swept_at) {
   const std::scoped_lock lock(mutex_);
   if (Find(cursor) != nullptr) late_.EndSweep(cursor.host, site, swept_at);
+}
+
+void Workload::ReplaceAnalyzer(const Cursor& cursor) {
+  const std::scoped_lock lock(mutex_);
+  if (Host* const host = Find(cursor)) host->analyzer = std::make_shared<HostAnalyzer>();
 }
 
 void Workload::NoteSearched(const Cursor& cursor, SpanId end) {

@@ -68,7 +68,7 @@ class Workload {
   bool TakesLateReports() const;
   // As in pb::SyncReply, or 0.
   Micros SweptAt(const std::string& site) const;
-  // The next seven are ignored if the cursor is void. `portion` is what was read.
+  // The next eight are ignored if the cursor is void. `portion` is what was read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
   void Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records, Micros read_for);
   // For a span that was not tested. A report goes out only if there are sightings.
@@ -80,6 +80,8 @@ class Workload {
   void FinishPast(const Cursor& cursor, const std::string& site, PastBounds bounds);
   // All that had come out of turn to the site by that time of day has been read.
   void FinishSweep(const Cursor& cursor, const std::string& site, Micros swept_at);
+  // For one that has thrown, and may be in any state. That makes the cursor void.
+  void ReplaceAnalyzer(const Cursor& cursor);
   void NoteSearched(const Cursor& cursor, SpanId end);
   // If that is news, all the spans that are not done are searched again.
   void NoteRecorded(const Cursor& cursor, SpanId span);
@@ -116,6 +118,7 @@ class Workload {
 
     void Follow(const pb::SyncReply::Assignment& assignment, Micros now);
     void MarkDone(const std::string& site, SpanId span, Portion portion, Micros now);
+    size_t BytesAfter(SpanId span) const;  // of its reports
     bool Backlogged() const;
   };
 

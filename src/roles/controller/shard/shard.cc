@@ -118,7 +118,7 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
           health_->SetSensor(report.host(), static_cast<Sensor>(report.summary().sensor()));
         if (report.has_health()) health_->Add(report.host(), report.health(), heard);
         if (report.has_window()) health_->Add(report.host(), report.window(), heard);
-      } catch (const Error& error) {
+      } catch (const std::exception& error) {
         metrics_.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
         LogWarning("report refused",
                    {{"host", report.host()}, {"span", report.span()}, {"error", error.what()}});
