@@ -168,6 +168,7 @@ Listing SiteClient::List(const pb::ListRequest& request, bool promptly) {
   Listing listing;
   std::vector<CollectorStatus> site(answers.size());
   for (size_t i = 0; i < answers.size(); ++i) {
+    if (answers[i].status.ok()) fleet_->NoteThinnedEnd(i, answers[i].reply.thinned_end_span());
     site[i].name = fleet_->name(i);
     site[i].place.machine = fleet_->machine(i);
     if (!answers[i].status.ok()) {

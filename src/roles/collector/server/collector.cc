@@ -65,18 +65,22 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
     : name_(options.name),
       kernel_(options.place.kernel),
       retention_(options.retention),
+      message_retention_(options.message_retention),
       clock_(clock),
       metrics_(metrics),
       sharers_(disk),
       store_(disk, options.max_bytes),
-      thinner_(disk, store_, options.message_retention),
+      thinner_(disk, store_),
       ledger_(disk, clock),
       plans_(disk, clock),
       watermark_(disk),
       overruns_(disk, clock),
       agents_(clock, overruns_),
       peers_(CheckPeers(options.peers)),
-      view_({.name = name_, .disk = store_.disk_id(), .retention = retention_},
+      view_({.name = name_,
+             .disk = store_.disk_id(),
+             .retention = retention_,
+             .message_retention = message_retention_},
             Machines(options.place, options.peers, disk, options.may_share_host), options.restore_after,
             clock.Steady(), sharers_.saved()),
       restorer_({.clock = clock, .store = store_, .client = peers_, .view = view_, .ledger = ledger_},
@@ -85,6 +89,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                {.state = [this](const pb::StateRequest& request) { return Answer(request); },
                 .caught_up = [this] { return CaughtUp(); },
                 .sharers = [this] { return view_.sharers(); },
+                .thinned_end = [this] { return thinner_.thinned_end(); },
                 .on_plans = [this] { RelayPlans(); },
                 .raise_watermark = [this](const pb::Watermark& news) { return watermark_.Raise(news); },
                 .on_caller = [this](const auto& caller) { view_.NoteCaller(caller, clock_.Steady()); }}),
@@ -152,6 +157,7 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.set_epoch(store_.epoch());
   state.set_unsound(!store_.sound());
   state.set_retention_us(retention_);
+  state.set_message_retention_us(message_retention_);
   if (request.with_ledger() || request.ledger_from_span() > 0)
     *state.mutable_ledger() = ledger_.Whole(request.with_ledger() ? 0 : request.ledger_from_span());
   state.set_refusal(writes_->DiskRefusal());

@@ -60,6 +60,7 @@ class Collector {
   const std::string name_;
   const std::string kernel_;
   const Micros retention_;
+  const Micros message_retention_;
   const Clock& clock_;
   Metrics& metrics_;
   mutable std::mutex mutex_;

@@ -17,6 +17,14 @@ std::optional<Micros> ReachedByTwo(std::span<const Vote> votes) {
   return values[values.size() - 2];
 }
 
+pb::Sharers::Retention RetentionOf(const std::string& name, const pb::CollectorState& state) {
+  pb::Sharers::Retention said;
+  said.set_peer(name);
+  said.set_retention_us(state.retention_us());
+  if (state.has_message_retention_us()) said.set_message_retention_us(state.message_retention_us());
+  return said;
+}
+
 bool HasRestored(const pb::CollectorState& peer, const std::string& name, uint64_t epoch) {
   const auto found = peer.restored_for().find(name);
   return found != peer.restored_for().end() && found->second == epoch;
@@ -39,7 +47,7 @@ PeerView::PeerView(Own own, Machines machines, Micros gone_after, Micros now, co
       generation_(saved.generation()),
       updated_at_(now),
       accompanied_at_(now) {
-  for (const auto& known : saved.retentions()) retentions_[known.peer()] = known.retention_us();
+  for (const auto& known : saved.retentions()) retentions_[known.peer()] = known;
   for (const auto& seen : saved.generations()) generations_[seen.collector()] = seen;
 }
 
@@ -64,7 +72,7 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
     if (peer.state.caught_up() && peer.state.settled())
       peer.done_without.insert(peer.state.done_without().begin(), peer.state.done_without().end());
     peer.answered_at = now;
-    retentions_[peer.name] = peer.state.retention_us();
+    retentions_[peer.name] = RetentionOf(peer.name, peer.state);
     machines_.Note(i, peer.state.kernel());
     if (HasRestored(peer.state, own_.name, own_epoch)) peer.restored_for = own_epoch;
   }
@@ -226,13 +234,26 @@ std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
     survey.epochs.push_back(peer.answering && !peer.state.unsound() ? peer.state.epoch() : 0);
     if (survey.epochs.back() != 0) survey.strangers.erase(peer.name);
     const auto said = retentions_.find(peer.name);
-    survey.retentions.push_back(said == retentions_.end() || said->second <= 0 ? kUnknownRetention
-                                                                               : said->second);
+    survey.retentions.push_back(said == retentions_.end() || said->second.retention_us() <= 0
+                                    ? kUnknownRetention
+                                    : said->second.retention_us());
     survey.machines.push_back(machines_.NumberOf(i));
     votes.push_back({machines_.NumberOf(i), survey.retentions.back()});
   }
   survey.site_retention = ReachedByTwo(votes).value_or(own_.retention);
   return survey;
+}
+
+Micros PeerView::MessageRetention() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Vote> votes = {{machines_.own_number(), own_.message_retention}};
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    const auto said = retentions_.find(peers_[i].name);
+    const bool is_known = said != retentions_.end() && said->second.has_message_retention_us();
+    votes.push_back(
+        {machines_.NumberOf(i), is_known ? said->second.message_retention_us() : kUnknownRetention});
+  }
+  return std::max(own_.message_retention, ReachedByTwo(votes).value_or(0));
 }
 
 bool PeerView::RestoredFor(uint64_t epoch) const {
@@ -285,11 +306,7 @@ pb::Sharers PeerView::sharers() const {
   sharers.set_refilling(refilling_);
   sharers.mutable_relied_on()->Assign(relied_on_.begin(), relied_on_.end());
   sharers.mutable_written_off()->Assign(written_off_.begin(), written_off_.end());
-  for (const auto& [peer, retention] : retentions_) {
-    pb::Sharers::Retention& known = *sharers.add_retentions();
-    known.set_peer(peer);
-    known.set_retention_us(retention);
-  }
+  for (const auto& [peer, said] : retentions_) *sharers.add_retentions() = said;
   sharers.set_generation(generation_);
   for (const auto& [peer, seen] : generations_) *sharers.add_generations() = seen;
   return sharers;

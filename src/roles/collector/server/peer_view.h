@@ -24,6 +24,7 @@ class PeerView {
     std::string name;
     uint64_t disk = 0;
     Micros retention = kDay;
+    Micros message_retention = 0;
   };
   // What decides where the site's copies must be.
   struct Survey {
@@ -73,6 +74,10 @@ class PeerView {
   // Nothing while some peer is silent but not yet gone.
   std::optional<Survey> TakeSurvey() const;
 
+  // How long this collector must keep messages: for its own setting, and for the longest that two machines
+  // are set to. A peer that has never told this disk its setting may keep them for any time.
+  Micros MessageRetention() const;
+
   // Every peer has restored what this collector may have lost before `epoch` began, or another machine says
   // that it is written off. This disk's own word for that may be old.
   bool RestoredFor(uint64_t epoch) const;
@@ -121,7 +126,7 @@ class PeerView {
   bool refilling_;                           // these six as in pb::Sharers
   std::set<std::string> relied_on_;
   std::set<std::string> written_off_;
-  std::map<std::string, Micros> retentions_;
+  std::map<std::string, pb::Sharers::Retention> retentions_;
   uint64_t generation_;
   std::map<std::string, pb::Sharers::Sighting> generations_;
   uint64_t activity_ = 0;  // changes as the site stores batches

@@ -67,6 +67,7 @@ grpc::Status CollectorService::List(grpc::ServerContext* context, const pb::List
     *reply = store_.List(*request);
     ledger_.Describe(*request, *reply);
     *reply->mutable_written_off() = hooks_.sharers().written_off();
+    reply->set_thinned_end_span(hooks_.thinned_end());
     reply->set_caught_up(was_caught_up && hooks_.caught_up());
   });
 }

@@ -23,6 +23,7 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
     std::function<pb::CollectorState(const pb::StateRequest&)> state;
     std::function<bool()> caught_up;
     std::function<pb::Sharers()> sharers;
+    std::function<SpanId()> thinned_end;
     std::function<void()> on_plans;
     std::function<pb::Watermark(const pb::Watermark&)> raise_watermark;
     std::function<void(const pb::StateRequest::Caller&)> on_caller;

@@ -87,7 +87,7 @@ std::optional<std::string> LogThinner::Thin(const std::string& batch, SpanByRun&
   return std::nullopt;  // its checksums are right, so that is how its source made it
 }
 
-void LogThinner::Step(Micros now, const std::stop_token& stop) {
+void LogThinner::Step(Micros now, Micros message_retention, const std::stop_token& stop) {
   if (!first_) Load(now);
   const LogSizes logs = store_.Segments();
   std::erase_if(thinned_, [&](const auto& entry) { return !logs.contains(entry.first); });
@@ -100,17 +100,24 @@ void LogThinner::Step(Micros now, const std::stop_token& stop) {
     rested_at = SystemClock().Steady();
     return goes_on;
   };
+  std::string failure;
   for (const auto& [id, bytes] : logs) {
-    if (id >= FirstKeptSegment(now, message_retention_) || stop.stop_requested()) break;
-    if (id < *first_ || IsThin(id, bytes) || store_.UnchangedFor(id) < message_retention_) continue;
+    if (id >= FirstKeptSegment(now, message_retention) || stop.stop_requested()) break;
+    if (id < *first_ || IsThin(id, bytes) || store_.UnchangedFor(id) < message_retention) continue;
     SpanByRun unjudged;
-    const std::optional<uint64_t> left = store_.Rewrite(
-        id, bytes, [&](const std::string& batch) { return Thin(batch, unjudged); }, rest);
-    if (!left) continue;
-    thinned_[id] = {*left, std::move(unjudged)};
-    saved_ = false;
+    try {
+      const std::optional<uint64_t> left = store_.Rewrite(
+          id, bytes, [&](const std::string& batch) { return Thin(batch, unjudged); }, rest);
+      if (!left) continue;
+      thinned_[id] = {*left, std::move(unjudged)};
+      saved_ = false;
+    } catch (const Error& error) {
+      failure = error.what();
+    }
   }
+  if (!thinned_.empty()) thinned_end_ = FirstSpanOf(thinned_.rbegin()->first + 1);
   if (!saved_) Save();
+  if (!failure.empty()) throw Error("{}", failure);
 }
 
 }  // namespace ripplemap

@@ -94,18 +94,20 @@ class Thinning : public testing::Test {
   static constexpr Micros kLater = SpanStart(kSpan) + kHour;
   static constexpr uint64_t kRun = 1 << 20;
 
-  Thinning() { thinner_->Step(SpanStart(kSpan) - kMinute); }
+  Thinning() { Step(SpanStart(kSpan) - kMinute); }
+
+  void Step(Micros now, Micros message_retention = 0) { thinner_->Step(now, message_retention); }
 
   void Append(const std::string& bytes) {
     const CheckedBatch batch(bytes);
     store_->Append(std::array{&batch});
   }
 
-  void Restart(Micros message_retention = 0, std::mt19937_64* random = nullptr) {
+  void Restart(std::mt19937_64* random = nullptr) {
     disk_.PowerOff(random);
     store_.reset();
     disk_.PowerOn();
-    thinner_.emplace(disk_, store_.emplace(disk_), message_retention);
+    thinner_.emplace(disk_, store_.emplace(disk_));
   }
 
   std::string Stored(SpanId span, uint32_t index = 0) { return store_->Read({span, "h0", 1}, index).value(); }
@@ -124,29 +126,29 @@ class Thinning : public testing::Test {
 
   MemoryDisk disk_;
   std::optional<BatchStore> store_{std::in_place, disk_};
-  std::optional<LogThinner> thinner_{std::in_place, disk_, *store_, 0};
+  std::optional<LogThinner> thinner_{std::in_place, disk_, *store_};
 };
 
 TEST_F(Thinning, WaitsForTheMinutesEndAndIsDoneOnce) {
   Append(EncodeBatch(BusyBatch(kSpan)));
-  thinner_->Step(SpanStart(kSpan) + 59 * kSecond);
+  Step(SpanStart(kSpan) + 59 * kSecond);
   EXPECT_FALSE(IsThin(kSpan));
   const uint64_t epoch = store_->epoch();
-  thinner_->Step(kLater);
+  Step(kLater);
   EXPECT_TRUE(IsThin(kSpan));
   store_->Maintain();
   EXPECT_EQ(store_->epoch(), epoch);
   Restart();
   const uint64_t syncs = disk_.syncs();
-  thinner_->Step(kLater);
+  Step(kLater);
   EXPECT_EQ(disk_.syncs(), syncs);
   EXPECT_TRUE(IsThin(kSpan));
 }
 
 TEST_F(Thinning, SparesAnOldSpanThatHasOnlyJustArrived) {
-  Restart(15 * kMinute);
+  Restart();
   Append(EncodeBatch(BusyBatch(kSpan)));
-  thinner_->Step(kLater);
+  Step(kLater, 15 * kMinute);
   EXPECT_FALSE(IsThin(kSpan));
 }
 
@@ -154,23 +156,23 @@ TEST_F(Thinning, SparesWhatAnEarlierReleaseStored) {
   disk_.Remove("thinned");
   Append(EncodeBatch(BusyBatch(kSpan)));
   Restart();
-  thinner_->Step(SpanStart(kSpan + 1));
+  Step(SpanStart(kSpan + 1));
   Append(EncodeBatch(BusyBatch(kSpan + kSegmentSpans)));
   Restart();
-  thinner_->Step(kLater);
+  Step(kLater);
   EXPECT_FALSE(IsThin(kSpan));
   EXPECT_TRUE(IsThin(kSpan + kSegmentSpans));
 }
 
 TEST_F(Thinning, TakesInABatchThatComesAfterwardsAndNoneTwice) {
   Append(EncodeBatch(BusyBatch(kSpan)));
-  thinner_->Step(kLater);
+  Step(kLater);
   Append(EncodeBatch(BusyBatch(kSpan)));
   Append(EncodeBatch(BusyBatch(kSpan, 1)));
   Restart();
   EXPECT_TRUE(IsThin(kSpan));
   EXPECT_FALSE(IsThin(kSpan, 1));
-  thinner_->Step(kLater);
+  Step(kLater);
   EXPECT_TRUE(IsThin(kSpan, 1));
 }
 
@@ -188,13 +190,37 @@ TEST_F(Thinning, GivesWayToABatchThatComesMeanwhile) {
 TEST_F(Thinning, KeepsALogThatItCannotReadInFull) {
   for (const uint32_t index : {0, 1}) Append(EncodeBatch(BusyBatch(kSpan, index)));
   disk_.MakeUnreadable(Segment::LogName(1000), 100);
-  thinner_->Step(kLater);
-  thinner_->Step(kLater);
+  Step(kLater);
+  Step(kLater);
   disk_.MakeUnreadable(Segment::LogName(1000), UINT64_MAX);
   store_->Reread([] { return true; });
   EXPECT_FALSE(IsThin(kSpan));
-  thinner_->Step(kLater);
+  Step(kLater);
   EXPECT_TRUE(IsThin(kSpan) && IsThin(kSpan, 1));
+}
+
+TEST_F(Thinning, GoesOnPastALogThatFails) {
+  for (const SpanId span : {kSpan, kSpan + kSegmentSpans}) Append(EncodeBatch(BusyBatch(span)));
+  store_->Maintain();
+  disk_.SyncNames();
+  const MemoryDisk::Image before = disk_.Snapshot();
+  int passed_over = 0;
+  for (uint64_t call = 0; call < 40; ++call) {
+    store_.reset();
+    disk_.Restore(before);
+    Restart();
+    disk_.FailCalls(call, 1);
+    bool failed = false;
+    try {
+      Step(kLater);
+    } catch (const Error&) {
+      failed = true;
+    }
+    disk_.FailCalls(0, 0);
+    Restart();
+    passed_over += failed && !IsThin(kSpan) && IsThin(kSpan + kSegmentSpans) ? 1 : 0;
+  }
+  EXPECT_GT(passed_over, 0);
 }
 
 // The disk dies at each of its calls in turn. The power then fails, or only the process.
@@ -212,20 +238,20 @@ TEST_F(Thinning, LosesNothingWhereverItIsCutShort) {
     Restart();
     disk_.FailCalls(attempt / 2, UINT64_MAX);
     try {
-      thinner_->Step(kLater);
+      Step(kLater);
     } catch (const Error&) {
     }
     store_.reset();
     cut_short = UINT64_MAX - disk_.FailCalls(0, 0);
     if (attempt % 2 == 0) disk_.SyncNames();
-    Restart(0, &random);
+    Restart(&random);
     outcomes.insert(IsThin(kSpan));
     for (const uint32_t index : {0, 1, 2}) {
       const std::string whole = EncodeBatch(BusyBatch(kSpan, index));
       EXPECT_EQ(Stored(kSpan, index), IsThin(kSpan) ? ThinBatch(whole) : whole) << attempt;
     }
     EXPECT_EQ(store_->counters().damage, 0) << attempt;
-    thinner_->Step(kLater);
+    Step(kLater);
     EXPECT_TRUE(IsThin(kSpan)) << attempt;
   }
   EXPECT_EQ(outcomes.size(), 2);
@@ -238,33 +264,95 @@ TEST_F(Thinning, DropsUnjudgedFlowsOnlyOnceTheirOwnRunHasJudgedThem) {
   }
   Append(netflow::EncodeIntakeBatch({kSpan, 2 * kRun, 1}, "rows"));
   AppendNote(kSpan + 20, kSpan + 1);
-  thinner_->Step(kLater);
+  Step(kLater);
   EXPECT_EQ(Intake(kSpan, 1), "");
   EXPECT_EQ(Intake(kSpan + 1, 1), "rows");
   EXPECT_NE(Intake(kSpan, 0), "");
   Restart();
-  thinner_->Step(kLater);
+  Step(kLater);
   Append(netflow::EncodeEndOfRun(kRun, kSpan + 40));
-  thinner_->Step(kLater);
+  Step(kLater);
   EXPECT_EQ(Intake(kSpan + 1, 1), "");
   EXPECT_EQ(Intake(kSpan, 1, 2 * kRun), "rows");
 }
 
-using ThinnedSite = SiteFixture;
+class ThinnedSite : public SiteFixture {
+ protected:
+  void Begin(const std::array<Micros, 3>& message_retentions) {
+    for (size_t i = 0; i < site_.size(); ++i) {
+      site_.Crash(i);
+      site_.Start(i, [&](Collector::Options& options) { options.message_retention = message_retentions[i]; });
+    }
+    ASSERT_TRUE(AllCaughtUp());
+    for (size_t i = 0; i < site_.size(); ++i)
+      ASSERT_TRUE(Eventually([&] { return !site_.disk(i).Snapshot()["thinned"].empty(); }));
+  }
+
+  // Returns its error.
+  std::string Store(size_t collector, const std::string& bytes) {
+    std::promise<std::string> stored;
+    site_.collector(collector).Append(bytes, [&](const std::string& error) { stored.set_value(error); });
+    return stored.get_future().get();
+  }
+};
+
+TEST(MessageRetention, IsTheLongestThatTwoMachinesAreSetToAndNeverUnderItsOwn) {
+  const auto decide = [](Micros own, const std::vector<std::optional<Micros>>& peers) {
+    MemoryDisk disk;
+    const CollectorSet links = {{.name = "b", .machine = "b"}, {.name = "c", .machine = "c"}};
+    const auto view_from = [&](const pb::Sharers& saved) {
+      return std::make_unique<PeerView>(PeerView::Own{.name = "a", .message_retention = own},
+                                        Machines({.machine = "a"}, links, disk), kMinute, 0, saved);
+    };
+    std::vector<CollectorStatus> statuses = {{.name = "b"}, {.name = "c"}};
+    for (size_t i = 0; i < peers.size(); ++i) {
+      if (peers[i]) statuses[i].state.set_message_retention_us(*peers[i]);
+    }
+    const auto view = view_from({});
+    view->Update(statuses, 1, 0);
+    const auto restarted = view_from(view->sharers());
+    restarted->Update({{.name = "b", .error = "down"}, {.name = "c", .error = "down"}}, 1, 0);
+    EXPECT_EQ(restarted->MessageRetention(), view->MessageRetention());
+    return view->MessageRetention();
+  };
+  EXPECT_EQ(decide(kMinute, {kDay, kDay}), kDay);
+  EXPECT_EQ(decide(kMinute, {kMinute, kDay}), kMinute);
+  EXPECT_EQ(decide(kDay, {kMinute, kMinute}), kDay);
+  EXPECT_EQ(decide(kMinute, {kHour, std::nullopt}), kHour);
+  EXPECT_GT(decide(kMinute, {std::nullopt, std::nullopt}), 365 * kDay);
+}
+
+TEST_F(ThinnedSite, ReadersTakeTheCopyThatIsWhole) {
+  ASSERT_NO_FATAL_FAILURE(Begin({kDay, 0, 0}));
+  const SpanId first = FirstSpanOf(SegmentOf(SpanOf(SystemClock().Now())) + 1);
+  uint64_t whole_bytes = 0;
+  for (SpanId span = first; span < first + kSegmentSpans; ++span) {
+    const std::string bytes = EncodeBatch(BusyBatch(span));
+    whole_bytes += bytes.size();
+    ASSERT_EQ(Store(0, bytes), "");
+  }
+  PassTime(3 * kMinute);
+  ASSERT_TRUE(Eventually([&] {
+    return site_.collector(1).State().stored_bytes() + site_.collector(2).State().stored_bytes() <
+           whole_bytes / 2;
+  }));
+  const Catalog catalog = SampleCatalog();
+  EXPECT_TRUE(Eventually([&] {
+    const Listing listing = client_.List(first, first + kSegmentSpans);
+    try {
+      for (SpanId span = first; span < first + kSegmentSpans; ++span) Read(listing, catalog, span);
+      return true;
+    } catch (const MessagesExpired&) {
+      return false;  // a collector tells of a log just after it has thinned it
+    }
+  }));
+}
 
 TEST_F(ThinnedSite, RestoresAndQueriesItsBatchesButGivesNoneToATest) {
-  for (size_t i = 0; i < site_.size(); ++i) {
-    site_.Crash(i);
-    site_.Start(i, [](Collector::Options& options) { options.message_retention = 0; });
-  }
-  ASSERT_TRUE(AllCaughtUp());
-  for (size_t i = 0; i < site_.size(); ++i)
-    ASSERT_TRUE(Eventually([&] { return !site_.disk(i).Snapshot()["thinned"].empty(); }));
+  ASSERT_NO_FATAL_FAILURE(Begin({0, 0, 0}));
   const SpanId span = SpanOf(SystemClock().Now() + kMinute);
   const std::string bytes = EncodeBatch(BusyBatch(span));
-  std::promise<std::string> stored;
-  site_.collector(0).Append(bytes, [&](const std::string& error) { stored.set_value(error); });
-  ASSERT_EQ(stored.get_future().get(), "");
+  ASSERT_EQ(Store(0, bytes), "");
   const Catalog catalog = SampleCatalog();
   const auto list = [&] { return client_.List(span, span + 1); };
   EXPECT_GT(RequestCount(Read(list(), catalog, span)), 0);

@@ -116,7 +116,8 @@ void Upkeep::Expire() {
 }
 
 void Upkeep::Thin(const std::stop_token& stop) try {
-  if (const Micros now = parts_.view.AgreedTime(parts_.clock.Now()); now > 0) parts_.thinner.Step(now, stop);
+  if (const Micros now = parts_.view.AgreedTime(parts_.clock.Now()); now > 0)
+    parts_.thinner.Step(now, parts_.view.MessageRetention(), stop);
   thinning_failure_.clear();
 } catch (const Error& error) {
   if (std::exchange(thinning_failure_, error.what()) != error.what())
