@@ -221,6 +221,18 @@ pb::ClusterStatus Controller::StatusWithoutLeader(const Snapshot& snapshot, cons
   return status;
 }
 
+bool Controller::Secure(Snapshot& snapshot) {
+  if (!SecureSettings(snapshot, archive_, editor_)) return false;
+  const absl::MutexLock lock(&mutex_);
+  if (!Includes(secured_, snapshot.settings.value)) secured_ = snapshot.settings.value;
+  return true;
+}
+
+bool Controller::WasSecured(const pb::StoredSettings& settings) {
+  const absl::MutexLock lock(&mutex_);
+  return Includes(secured_, settings);
+}
+
 // It must answer while controllers are missing, so it heeds those in reach and needs no quorum.
 pb::ClusterStatus Controller::GetStatus() {
   const auto records = archive_.Survey();  // first, so that nothing in them is newer than the read
@@ -229,13 +241,18 @@ pb::ClusterStatus Controller::GetStatus() {
   for (const auto& record : records) {
     if (record) CheckNotGoneBack(snapshot, *record);
   }
+  const pb::StoredSettings newest = snapshot.settings.value;
+  const bool lacks_only_pauses = HeadLacksOnlyPauses(snapshot);
   bool secured = false;
   try {
-    secured = archive_.AreEnough(records) && SecureSettings(snapshot, archive_, editor_);
+    secured = archive_.AreEnough(records) && Secure(snapshot);
   } catch (const Unavailable&) {
     if (elector_.RecentFailure().empty()) throw;  // or else the status must say why takeovers fail
   }
-  if (!secured) FallBackOnHead(snapshot);
+  // The head's settings are safe, but a reader may have been given later ones.
+  const bool known = secured || Includes(snapshot.head.value.settings(), newest) || WasSecured(newest);
+  snapshot.settings.value = newest;
+  if (!known) FallBackOnHead(snapshot);
   AddPauses(own, snapshot.settings.value);
   const pb::Head& head = snapshot.head.value;
   pb::ClusterStatus status;
@@ -259,7 +276,13 @@ pb::ClusterStatus Controller::GetStatus() {
   status.set_term(head.term());
   *status.mutable_evidence_saved() = head.written();
   *status.mutable_policy() = snapshot.settings.value.settings().policy();
-  status.set_settings_revision(snapshot.settings.value.settings().revision());
+  if (known) {
+    status.set_settings_revision(snapshot.settings.value.settings().revision());
+  } else if (!lacks_only_pauses) {
+    status.mutable_policy()->clear_budget_ppm();
+    AddProblem("budgets", "unknown, since the last change of the settings can't be confirmed just now",
+               status);
+  }
   DescribeControllers(records, status);
   try {
     *status.mutable_map() = maps_.Summary(head);
@@ -282,8 +305,7 @@ pb::Settings Controller::GetSettings(const pb::SettingsRequest& request) {
   const pb::ReplicaRecord own = parts_.replica.Describe();
   Snapshot snapshot = Current();
   const bool head_will_do = request.earlier_will_do() && HeadLacksOnlyPauses(snapshot);
-  if (!SecureSettings(snapshot, archive_, editor_) && !head_will_do)
-    throw Unavailable("{}", kSettingsInDoubt);
+  if (!Secure(snapshot) && !head_will_do) throw Unavailable("{}", kSettingsInDoubt);
   AddPauses(own, snapshot.settings.value);
   return snapshot.settings.value.settings();
 }
@@ -291,8 +313,7 @@ pb::Settings Controller::GetSettings(const pb::SettingsRequest& request) {
 pb::StoredSettings Controller::SettingsWithSafeCatalog() {
   Snapshot snapshot = Current();
   pb::StoredSettings settings = snapshot.settings.value;
-  if (settings.catalog() != snapshot.head.value.settings().catalog() &&
-      !SecureSettings(snapshot, archive_, editor_))
+  if (settings.catalog() != snapshot.head.value.settings().catalog() && !Secure(snapshot))
     throw Unavailable("{}", kSettingsInDoubt);
   return settings;
 }

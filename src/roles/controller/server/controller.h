@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -85,6 +87,9 @@ class Controller final : public Control {
   // etcd's, or else the replica's own, since a pause must work without etcd.
   pb::StoredSettings LastSettings(Snapshot (Registry::*read)());
   pb::Head ConfirmedHead();
+  // As SecureSettings, and it remembers the newest that were.
+  bool Secure(Snapshot& snapshot);
+  bool WasSecured(const pb::StoredSettings& settings);
   pb::StoredSettings SettingsWithSafeCatalog();
   template <typename Reply>
   Reply AskLeader(const Snapshot& snapshot, Reply (Leader::*here)() const, LeaderCall<Reply> there);
@@ -98,6 +103,8 @@ class Controller final : public Control {
   Registry& registry_;
   Archive& archive_;
   SettingsEditor editor_;
+  absl::Mutex mutex_;
+  pb::StoredSettings secured_ ABSL_GUARDED_BY(mutex_);
   History history_;
   MapCache maps_;
   Keeper keeper_;

@@ -257,7 +257,7 @@ TEST_F(UnconfirmedChange, IsNotShownUntilItIsSafe) {
   machines_[1].down = machines_[2].down = true;
   ExemptInEtcd();
   const pb::ClusterStatus status = controller_.GetStatus();
-  EXPECT_EQ(status.settings_revision(), confirmed_);
+  EXPECT_FALSE(status.has_settings_revision());
   EXPECT_THAT(status.policy().budget_ppm(), testing::IsEmpty());
   EXPECT_THAT(status.DebugString(), testing::HasSubstr("unconfirmed"));
   EXPECT_THAT([&] { controller_.GetSettings(); }, FailsWith("too few controllers"));
@@ -265,6 +265,17 @@ TEST_F(UnconfirmedChange, IsNotShownUntilItIsSafe) {
   machines_[1].down = false;
   EXPECT_EQ(controller_.GetStatus().settings_revision(), confirmed_ + 1);
   EXPECT_EQ(NewestSettings(machines_[1].replica()->Describe()).settings().revision(), confirmed_ + 1);
+}
+
+TEST_F(UnconfirmedChange, IsNotTakenBackOnceItHasBeenShown) {
+  BarLeaders(true);  // so the head never gets it
+  ExemptInEtcd();
+  ASSERT_TRUE(Eventually([&] { return !testing::Value([&] { controller_.GetSettings(); }, FailsWith("")); }));
+  for (size_t i : {1, 2}) running_[i].reset();
+  machines_[1].down = machines_[2].down = true;
+  const pb::ClusterStatus status = controller_.GetStatus();
+  EXPECT_EQ(status.settings_revision(), confirmed_ + 1);
+  EXPECT_THAT(status.policy().budget_ppm(), testing::SizeIs(1));
 }
 
 TEST_F(UnconfirmedChange, IsCalledSoUntilItHasAThirdCopy) {

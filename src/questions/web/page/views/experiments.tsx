@@ -45,7 +45,7 @@ async function snapshot(mayOperate: boolean, refresh: (notice?: string) => Promi
       .then(() => refresh(), (failure: Failure) => refresh(failure.status === CONFLICT ? OUTDATED : `Your click was not confirmed: ${failure.message}`));
   };
   const toggle = action(paused ? "Resume experiments" : "Pause all experiments", change,
-    { class: paused ? "primary" : "danger", disabled: !mayOperate });
+    { class: paused ? "primary" : "danger", disabled: !mayOperate || (paused && status.settings_revision === undefined) });
   return (
     <>
       {heading("Experiments", paused ? "Paused" : "Running", [toggle, !mayOperate && " This needs the operator's token."])}
