@@ -88,6 +88,18 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
     fmt::print("Left out of the catalog, since other entries have their name, address, port or host: {}.\n",
                fmt::join(reply.left_out(), ", "));
   }
+  if (reply.catalogs_joined()) {
+    fmt::print(
+        "The cluster's catalog and the backup's had parted, so it now has rules of both. Experiments are "
+        "paused: "
+        "check `ripplemap catalog show`, and run `ripplemap resume`.\n");
+  }
+  if (!reply.undeclared().empty()) {
+    fmt::print(
+        "Left out of the catalog, since only one of the two declared it, and the other may have removed it: "
+        "{}.\n",
+        fmt::join(reply.undeclared(), ", "));
+  }
   if (reply.settings_lost()) {
     fmt::print(
         "No server remembered the lost cluster's newest settings, so experiments are paused. Look at "

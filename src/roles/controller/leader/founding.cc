@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "roles/controller/registry/descent.h"
 #include "roles/controller/registry/settings.h"
 
 namespace ripplemap::controller {
@@ -17,7 +18,9 @@ Draft DraftFounding(const Founding& founding) {
   pb::StoredSettings& stored = *draft.head.mutable_settings();
   stored.set_origin(DrawLineage());
   stored.mutable_settings()->set_false_rate(founding.false_rate);
-  draft.blobs.push_back(SetCatalog(MergeCatalog({}, founding.catalog), stored));
+  const pb::Catalog catalog = MergeCatalog({}, founding.catalog);
+  draft.blobs.push_back(SetCatalog(catalog, stored));
+  NoteOrder(catalog, stored);
   return draft;
 }
 

@@ -28,6 +28,7 @@ std::string NameOf(AdoptionRule rule) {
 }
 
 bool Allows(const auto& /*rule*/) { return false; }
+bool Allows(const pb::Catalog::DeclaredCall& /*call*/) { return true; }  // a perimeter admits its caller
 bool Allows(const AdoptionRule& rule) { return rule.holds() == AdoptionRule::ALLOW; }
 
 // What a catalog must have had, for the absence of this rule to be a removal.
@@ -101,6 +102,15 @@ void JoinRules(const PartedCatalogs& catalogs, const Overrule& overrule, pb::Cat
   *joined.mutable_outside() = Join(first.outside(), earlier.outside(), later.outside(), overrule);
   *joined.mutable_adopt() = Join(first.adopt(), earlier.adopt(), later.adopt(), overrule);
   *joined.mutable_declared() = Join(first.declared(), earlier.declared(), later.declared(), overrule);
+}
+
+std::vector<std::string> DeclaredOnlyIn(const pb::Catalog& catalog, const pb::Catalog& other) {
+  const auto kept = ByName(other.declared());
+  std::vector<std::string> names;
+  for (const auto& [name, calls] : ByName(catalog.declared())) {
+    if (!kept.contains(name)) names.push_back(name);
+  }
+  return names;
 }
 
 void AddRules(const pb::Catalog& catalog, pb::Catalog& all) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "proto/catalog.pb.h"
 
@@ -17,14 +18,18 @@ struct PartedCatalogs {
 // Is told of each change in the earlier catalog that gives way to one in the later.
 using Overrule = std::function<void(const std::string& what)>;
 
-// Sets the lists `never`, `outside` and `adopt`, with each rule that either catalog has added, changed or
-// removed since the first.
+// Sets the lists `never`, `outside`, `adopt` and `declared`, with each rule that either catalog has added,
+// changed or removed since the first.
 void JoinRules(const PartedCatalogs& catalogs, const Overrule& overrule, pb::Catalog& joined);
+
+// Each as "A calls B".
+std::vector<std::string> DeclaredOnlyIn(const pb::Catalog& catalog, const pb::Catalog& other);
 
 void AddRules(const pb::Catalog& catalog, pb::Catalog& all);
 
 // A new cluster's first catalog may be newer than a backup. This takes out of it each rule that the backup's
-// cluster is not `known` to have had, which then counts as added since, unless it allows holds.
+// cluster is not `known` to have had, which then counts as added since, unless it allows holds or declares a
+// call.
 void KeepKnownRules(const pb::Catalog& known, pb::Catalog& first);
 
 }  // namespace ripplemap::controller

@@ -12,6 +12,7 @@
 #include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/heirs.h"
 #include "roles/controller/registry/settings.h"
+#include "roles/controller/server/catalog_base.h"
 #include "roles/controller/server/joined_catalog.h"
 #include "roles/controller/server/joined_rules.h"
 
@@ -32,38 +33,6 @@ void Tighten(const pb::StoredSettings& present, pb::Settings& settings) {
   if (chosen) settings.set_false_rate(std::min(settings.false_rate(), rate));
 }
 
-// The newest catalog that both have had, or the one that `present` was founded with if they are of two
-// clusters. Empty if it is unknown, so that all counts as an operator's change.
-pb::Catalog FirstCatalog(const pb::StoredSettings& saved, const pb::StoredSettings& present,
-                         const pb::Catalog& founding, Archive& archive) {
-  const bool same_cluster = saved.origin() == present.origin();
-  std::vector<std::string> ids = {present.catalog()};
-  ids.insert(ids.end(), present.earlier_catalogs().rbegin(), present.earlier_catalogs().rend());
-  const auto shared = std::ranges::find_if(ids, [&](const std::string& id) {
-    return id == saved.catalog() || std::ranges::count(saved.earlier_catalogs(), id) > 0;
-  });
-  try {
-    if (shared != ids.end()) return ReadCatalog(archive, *shared);
-    if (pb::Catalog oldest = ReadCatalog(archive, ids.back()); !oldest.has_applied()) return oldest;
-  } catch (const BlobLost&) {
-    // Nothing repairs earlier catalogs.
-  }
-  return same_cluster ? pb::Catalog() : MergeCatalog({}, founding);
-}
-
-pb::Catalog RulesEverHad(const pb::StoredSettings& saved, const pb::Catalog& last, Archive& archive) {
-  pb::Catalog all;
-  AddRules(last, all);
-  for (const std::string& id : saved.earlier_catalogs()) {
-    try {
-      AddRules(ReadCatalog(archive, id), all);
-    } catch (const BlobLost&) {
-      continue;
-    }
-  }
-  return all;
-}
-
 // No operator is there to name the heirs.
 void PauseIfAnyLoses(const pb::Catalog& before, const pb::Catalog& after, const pb::StoredSettings& budgets,
                      pb::StoredSettings& stored) {
@@ -77,6 +46,20 @@ void PauseIfAnyLoses(const pb::Catalog& before, const pb::Catalog& after, const 
                   "that budget to "
                   "whatever took it over, and run `ripplemap resume`",
                   fmt::join(losers, ", ")));
+}
+
+void TellOfParting(const CatalogBase& base, const pb::Catalog& saved, const pb::Catalog& present,
+                   const pb::Catalog& joined, pb::StoredSettings& stored, pb::RestoreReply& reply) {
+  for (const pb::Catalog* either : {&saved, &present}) {
+    for (const std::string& call : DeclaredOnlyIn(*either, joined)) {
+      if (base.guessed) reply.add_undeclared(call);
+    }
+  }
+  if (HaveSameRules(saved, joined)) return;
+  reply.set_catalogs_joined(true);
+  stored.mutable_settings()->mutable_policy()->set_paused(true);
+  stored.set_pause_reason(
+      "a restore has joined two catalogs; check `ripplemap catalog show`, and run `ripplemap resume`");
 }
 
 bool HasHadCatalogOf(const pb::StoredSettings& a, const pb::StoredSettings& b) {
@@ -113,17 +96,20 @@ void AddSettings(const pb::StoredSettings& present, const pb::Catalog& founding,
   stored.mutable_settings()->set_revision(revision);
 
   bool whole = true;
+  bool is_new_order = false;
   uint32_t applied_as = VersionWhenApplied(saved);
   uint32_t version = std::max(saved.version(), present.settings().catalog_version() + 1);
   try {
     if (present.has_settings()) {
       const pb::Catalog before = saved;
       const pb::Catalog in_force = ReadCatalog(archive, present.catalog());
-      std::optional<pb::Catalog> first;
-      if (!same_cluster || forked) first = FirstCatalog(restored, present, founding, archive);
-      if (first && !same_cluster) KeepKnownRules(RulesEverHad(restored, before, archive), *first);
-      JoinedCatalog joined = JoinCatalogs(before, in_force, first);
+      const CatalogBase base = FindBase({restored, before}, {present, in_force}, founding, archive);
+      JoinedCatalog joined = JoinCatalogs(before, in_force, base.first);
       saved = std::move(joined.catalog);
+      *stored.mutable_descent() = base.descent;
+      is_new_order =
+          base.parted && !(HaveSameRules(before, saved) && EndAlike(base.descent, restored.descent()));
+      if (base.parted) TellOfParting(base, before, in_force, saved, stored, reply);
       reply.mutable_left_out()->Add(joined.left_out.begin(), joined.left_out.end());
       const bool unchanged = in_force.version() >= saved.version() && IsUnchanged(saved, in_force);
       version = unchanged ? in_force.version() : std::max(version, saved.version());
@@ -141,6 +127,7 @@ void AddSettings(const pb::StoredSettings& present, const pb::Catalog& founding,
     }
   } catch (const BlobLost&) {
     whole = (same_cluster && !later) || has_that_catalog;
+    *stored.mutable_descent() = restored.descent();
   }
   // Budgets and proofs go by name, and an older catalog may have other names for the ports.
   if (!whole) {
@@ -150,6 +137,7 @@ void AddSettings(const pb::StoredSettings& present, const pb::Catalog& founding,
   saved.set_version(version);
   saved.set_applied_as(saved.has_applied() && applied_as != version ? applied_as : 0);
   draft.blobs.push_back(SetCatalog(saved, stored));
+  if (is_new_order) NoteOrder(saved, stored);
   NoteRecovery(stored);
   *stored.mutable_earlier_catalogs() = std::move(earlier);
   if (!whole) reply.set_catalog_lost(true);

@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "plumbing/pki/revocations.h"
+#include "roles/controller/archive/blob.h"
 #include "roles/controller/leader/founding.h"
 #include "roles/controller/registry/commands.h"
+#include "roles/controller/registry/descent.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/testing/fakes.h"
 
@@ -146,6 +148,136 @@ TEST(RecoverSettings, ANewClustersFirstExemptionStaysUnlessTheBackupHadRemovedIt
     archive.Write(draft.blobs);
     EXPECT_EQ(ReadCatalog(archive, draft.head.settings().catalog()).adopt_size(), removed ? 0 : 1);
   }
+}
+
+// A cluster's settings and catalog, which can be copied as a backup. Only a restore reads its catalog.
+class Lineage {
+ public:
+  explicit Lineage(const pb::Catalog& founding = SmallCatalog(2))
+      : founding_(founding), draft_(DraftFounding({founding, 1e-4})), catalog_(MergeCatalog({}, founding)) {}
+
+  void Apply(const pb::Catalog& wanted) {
+    catalog_ = MergeCatalog(catalog_, wanted);
+    Amend();
+    NoteOrder(catalog_, *draft_.head.mutable_settings());
+  }
+
+  // More than the settings remember.
+  void AdoptMany() {
+    for (int i = 0; i < 20; ++i) Amend();
+  }
+
+  // As 0.6.0 stored it.
+  void ForgetDescent() { draft_.head.mutable_settings()->clear_descent(); }
+
+  pb::RestoreReply Restore(const Lineage& backup, bool catalog_is_lost = false) {
+    const FakeMachines machines;
+    Archive archive(machines.members, nullptr);
+    if (!catalog_is_lost) archive.Write({MakeBlob(kCatalogBlob, catalog_.SerializeAsString())});
+    Draft draft = {.head = backup.draft_.head};
+    draft.head.mutable_written()->set_seconds(++now_);
+    pb::RestoreReply reply;
+    RecoverSettings({draft_.head.settings()}, archive, backup.catalog_, draft, reply, founding_);
+    archive.Write(draft.blobs);
+    catalog_ = ReadCatalog(archive, draft.head.settings().catalog());
+    draft_ = draft;
+    return reply;
+  }
+
+  const pb::Catalog& catalog() const { return catalog_; }
+  bool paused() const { return draft_.head.settings().settings().policy().paused(); }
+
+ private:
+  void Amend() {
+    catalog_.mutable_applied()->set_seconds(++now_);
+    *draft_.head.mutable_settings() =
+        Changed(draft_.head.settings(), [&](pb::StoredSettings& stored) { SetCatalog(catalog_, stored); });
+  }
+
+  static inline int64_t now_ = 0;
+  pb::Catalog founding_;
+  Draft draft_;
+  pb::Catalog catalog_;
+};
+
+pb::Catalog WithRules(const std::string& never, bool declared, uint32_t port = 8000) {
+  pb::Catalog catalog = SmallCatalog(2);
+  catalog.mutable_services(0)->set_port(port);
+  if (!never.empty()) {
+    catalog.add_never()->set_name(never);
+    catalog.mutable_never(0)->add_to("s1");
+  }
+  if (declared) {
+    catalog.add_declared()->set_from("s0");
+    catalog.mutable_declared(0)->set_to("s1");
+  }
+  return catalog;
+}
+
+TEST(RecoverSettings, TheNewerBackupWinsThoughAnOlderWasRestoredFirst) {
+  for (const bool begins_anew : {false, true}) {
+    Lineage cluster;
+    cluster.Apply(WithRules("old", /*declared=*/true, 7001));
+    const Lineage older = cluster;
+    cluster.Apply(WithRules("new", /*declared=*/false, 7002));
+    const Lineage newer = cluster;
+    if (begins_anew) cluster = Lineage();
+    cluster.Restore(older, /*catalog_is_lost=*/!begins_anew);
+    cluster.AdoptMany();
+    EXPECT_FALSE(cluster.Restore(newer).catalogs_joined());
+    EXPECT_TRUE(HaveSameRules(cluster.catalog(), newer.catalog())) << begins_anew;
+    EXPECT_EQ(cluster.catalog().services(0).port(), 7002);
+    cluster.Restore(older);
+    EXPECT_TRUE(HaveSameRules(cluster.catalog(), newer.catalog())) << begins_anew;
+  }
+}
+
+TEST(RecoverSettings, RulesOfTheFoundingCatalogThatWereDeletedLongAgoStayDeleted) {
+  const pb::Catalog founding = WithRules("first", /*declared=*/true);
+  Lineage lost(founding);
+  lost.Apply(WithRules("", /*declared=*/false));
+  lost.AdoptMany();
+  pb::Catalog grown = founding;  // as after `init` was run again
+  grown.mutable_services(1)->set_port(7003);
+  for (const pb::Catalog& config : {founding, grown}) {
+    Lineage cluster(config);
+    cluster.AdoptMany();
+    EXPECT_THAT(cluster.Restore(lost).undeclared(), testing::IsEmpty());
+    EXPECT_TRUE(HaveSameRules(cluster.catalog(), lost.catalog()));
+  }
+}
+
+TEST(RecoverSettings, WithNoKnownDescentItKeepsTheSafeSideAndSaysSo) {
+  const pb::Catalog founding = WithRules("first", /*declared=*/true);
+  for (const bool begins_anew : {false, true}) {
+    Lineage cluster(founding);
+    cluster.ForgetDescent();
+    cluster.AdoptMany();
+    const Lineage older = cluster;
+    cluster.Apply(WithRules("new", /*declared=*/false));
+    cluster.ForgetDescent();
+    cluster.AdoptMany();
+    const Lineage newer = cluster;
+    if (begins_anew) cluster = Lineage(founding);
+    if (!begins_anew) cluster.Restore(older, /*catalog_is_lost=*/true);
+    cluster.AdoptMany();
+    const pb::RestoreReply reply = cluster.Restore(newer);
+    EXPECT_TRUE(reply.catalogs_joined() && cluster.paused());
+    EXPECT_THAT(reply.undeclared(), testing::ElementsAre("s0 calls s1"));
+    EXPECT_THAT(cluster.catalog().declared(), testing::IsEmpty());
+    EXPECT_THAT(cluster.catalog().never(), testing::SizeIs(2));
+  }
+}
+
+TEST(RecoverSettings, ChangesSinceAnOlderBackupAreJoinedWithTheNewerOnes) {
+  Lineage cluster;
+  const Lineage older = cluster;
+  cluster.Apply(WithRules("backed up", /*declared=*/false));
+  const Lineage newer = cluster;
+  cluster.Restore(older, /*catalog_is_lost=*/true);
+  cluster.Apply(WithRules("since", /*declared=*/false));
+  EXPECT_TRUE(cluster.Restore(newer).catalogs_joined());
+  EXPECT_THAT(cluster.catalog().never(), testing::SizeIs(2));
 }
 
 }  // namespace

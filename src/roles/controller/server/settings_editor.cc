@@ -10,6 +10,7 @@
 #include "roles/controller/archive/release.h"
 #include "roles/controller/members/adopter.h"
 #include "roles/controller/registry/backing.h"
+#include "roles/controller/registry/descent.h"
 #include "roles/controller/registry/heirs.h"
 #include "roles/controller/registry/settings.h"
 
@@ -158,9 +159,10 @@ pb::Settings SettingsEditor::Change(const Basis& basis, const pb::SettingsChange
     if (change.has_test())
       AskForTest(change.test(), *catalog, hooks_.agreed_time(), *stored.mutable_settings()->mutable_policy());
     if (change.retire_hosts().empty()) return;
-    AmendIn(stored, [&](pb::Catalog& amended) {
+    const pb::Catalog without_them = AmendIn(stored, [&](pb::Catalog& amended) {
       for (const std::string& host : change.retire_hosts()) RetireHost(host, amended);
     });
+    NoteOrder(without_them, stored);
   });
   return changed.settings();
 }
@@ -203,11 +205,15 @@ pb::Catalog SettingsEditor::Apply(const Basis& basis, const pb::Catalog& wanted)
     }
     if (merged.version() == current.version()) return;
     Bequeath(current, merged, basis.bequests, stored);
-    if (merged_id) return PointAtCatalog(*merged_id, merged.version(), stored);
-    *merged.mutable_applied() =
-        google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(hooks_.agreed_time());
-    archive_.Write({SetCatalog(merged, stored)});
-    merged_id = stored.catalog();
+    if (merged_id) {
+      PointAtCatalog(*merged_id, merged.version(), stored);
+    } else {
+      *merged.mutable_applied() =
+          google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(hooks_.agreed_time());
+      archive_.Write({SetCatalog(merged, stored)});
+      merged_id = stored.catalog();
+    }
+    NoteOrder(merged, stored);
   });
   return changed.catalog() == merged_id ? merged : ReadCatalog(archive_, changed.catalog());
 }
