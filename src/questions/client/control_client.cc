@@ -23,6 +23,7 @@ namespace {
 
 constexpr Micros kCommandPatience = 3 * kSecond;
 constexpr Micros kPauseTimeout = kSecond;  // several round trips between sites, and a sync
+constexpr int kPauseAttempts = 20;
 constexpr Micros kNever = std::numeric_limits<Micros>::max();
 constexpr size_t kTestsPerCall = 1000;
 constexpr size_t kHeaderBytes = 64;         // what gRPC counts for a header, beside its value
@@ -120,11 +121,11 @@ class ControlClient final : public ClusterClient {
       const Micros begun = change.has_paused() ? SystemClock().Steady() : AboutNow();
       return Change(&Stub::ChangeSettings, Tied(basis, begun), change, Failover::kCallTimeout);
     }
-    while (true) {
+    for (int attempt = 1;; ++attempt) {
       try {
         return Change(&Stub::ChangeSettings, Tied(basis, kNever), change, kPauseTimeout);
       } catch (const Outdated&) {
-        if (basis.revision) throw;
+        if (basis.revision || attempt == kPauseAttempts) throw;
         // Someone resumed a moment ago. The caller is still waiting, so its pause is the later wish.
       }
     }

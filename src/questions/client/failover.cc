@@ -65,6 +65,7 @@ Failover::Refusals Failover::GoRound(const Attempt& attempt, Micros timeout, Mic
       case grpc::NOT_FOUND:
         throw NotFound("{}", status.error_message());
       case grpc::ABORTED:
+        preferred_ = position;  // it knows of a later change than the one that gave the revision
         throw Outdated("{}", status.error_message());
       case grpc::INVALID_ARGUMENT:
       case grpc::PERMISSION_DENIED:

@@ -124,6 +124,21 @@ TEST_F(Controllers, APausePassesAStuckController) {
   EXPECT_LT(stuck.given.load(), std::chrono::seconds(5));
 }
 
+TEST_F(Controllers, APauseGoesPastAControllerThatIsCutOffWithAnOldRevision) {
+  struct CutOff final : pb::Controller::Service {
+    grpc::Status GetRevision(grpc::ServerContext*, const google::protobuf::Empty*,
+                             pb::Revision* reply) override {
+      reply->set_revision(1);
+      return grpc::Status::OK;
+    }
+  } cut_off;
+  Client(Role::kOperator)->ChangeSettings(Resume());
+  const RpcServer server("127.0.0.1:0", authority_.Issue({Role::kController, config_.controllers(0).name()}),
+                         {&cut_off});
+  config_.mutable_controllers(0)->set_address(server.address());
+  EXPECT_TRUE(Client(Role::kOperator)->ChangeSettings(Pause()).policy().paused());
+}
+
 // The first controllers of a client's list are frozen while another operator acts.
 class SlowCommands : public Controllers {
  protected:
