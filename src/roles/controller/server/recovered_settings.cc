@@ -132,6 +132,8 @@ void AddSettings(const pb::StoredSettings& present, const pb::Catalog& founding,
   // Budgets and proofs go by name, and an older catalog may have other names for the ports.
   if (!whole) {
     stored.mutable_settings()->mutable_policy()->set_paused(true);
+    stored.set_pause_reason(
+        "the last catalog was lost; run `ripplemap catalog apply` with it, and then `ripplemap resume`");
     *saved.mutable_recovered() = draft.head.written();
   }
   saved.set_version(version);

@@ -185,6 +185,7 @@ class Lineage {
   }
 
   const pb::Catalog& catalog() const { return catalog_; }
+  std::string pause_reason() const { return ReasonForPause(draft_.head.settings()); }
   bool paused() const { return draft_.head.settings().settings().policy().paused(); }
 
  private:
@@ -230,6 +231,14 @@ TEST(RecoverSettings, TheNewerBackupWinsThoughAnOlderWasRestoredFirst) {
     cluster.Restore(older);
     EXPECT_TRUE(HaveSameRules(cluster.catalog(), newer.catalog())) << begins_anew;
   }
+}
+
+TEST(RecoverSettings, TheSettingsThemselvesSayThatTheCatalogWasLost) {
+  Lineage cluster;
+  const Lineage backup = cluster;
+  cluster.Apply(WithRules("lost", /*declared=*/false));
+  EXPECT_TRUE(cluster.Restore(backup, /*catalog_is_lost=*/true).catalog_lost());
+  EXPECT_THAT(cluster.pause_reason(), testing::HasSubstr("the last catalog was lost"));
 }
 
 TEST(RecoverSettings, RulesOfTheFoundingCatalogThatWereDeletedLongAgoStayDeleted) {
