@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A controller remembers the newest settings that it has seen safe, and goes on showing those. If etcd has later ones that it can't confirm, `status` gives no revision, and says that the budgets are unknown. The page then offers no resume.
 
-**A changed test.** `UnconfirmedChange.IsNotShownUntilItIsSafe` demanded the earlier revision from a controller that was alone. That controller can't tell its history from one in which the other two confirmed the change, so the test now demands no revision. It still forbids the unconfirmed budget.
+**A changed test.** `UnconfirmedChange.IsNotShownUntilItIsSafe` demanded the earlier revision from a controller that was alone. That controller can't tell its history from one in which the other two confirmed the change, so the test now demands no revision. It still forbids the unconfirmed budget. `IsNotShownOnceItsTermHasEnded` changed in the same way.
 
 **Test.** `UnconfirmedChange.IsNotTakenBackOnceItHasBeenShown`.

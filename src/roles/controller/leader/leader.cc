@@ -89,21 +89,22 @@ void Leader::Work() {
   }
   try {
     if (!ready_) {
-      const Rounds::Parts parts{.registry = parts_.registry,
-                                .archive = parts_.archive,
-                                .board = board_,
-                                .overruns = overruns_,
-                                .clock = parts_.clock,
-                                .metrics = parts_.metrics,
-                                .links = parts_.links,
-                                .shards = parts_.shards,
-                                .history_days = parts_.history_days,
-                                .on_new_plans = [this] { PushPlansNow(); },
-                                .wake = [this] { WakeWorker(); },
-                                .gather_clocks = [this](ClockVote& clocks) { GatherClocks(clocks); },
-                                .known = known_,
-                                .reserve = [this](uint32_t version) { witnesses_.Reserve(version); },
-                                .can_reserve = [this] { return witnesses_.AreAnswering(); }};
+      const Rounds::Parts parts{
+          .registry = parts_.registry,
+          .archive = parts_.archive,
+          .board = board_,
+          .overruns = overruns_,
+          .clock = parts_.clock,
+          .metrics = parts_.metrics,
+          .links = parts_.links,
+          .shards = parts_.shards,
+          .history_days = parts_.history_days,
+          .on_new_plans = [this] { PushPlansNow(); },
+          .wake = [this] { WakeWorker(); },
+          .gather_clocks = [this](ClockVote& clocks) { GatherClocks(clocks); },
+          .known = known_,
+          .reserve = [this](uint32_t version) { witnesses_.Reserve(version, parts_.archive); },
+          .can_reserve = [this] { return witnesses_.CanReserve(parts_.archive); }};
       rounds_ = std::make_unique<Rounds>(parts, claim_, [this] {
         CheckNeverLed(parts_.sites);
         return parts_.found();
@@ -261,6 +262,11 @@ pb::ClusterStatus Leader::GetStatus() const {
   if (!witnesses_.AreAnswering())
     AddProblem("the map",
                "no new version is published until half of some site's collectors can save its number",
+               status);
+  else if (!witnesses_.CanReserve(parts_.archive))
+    AddProblem("the map",
+               "no new version is published until every controller, or half of the collectors in two sites, "
+               "can save its number",
                status);
   for (const auto& [source, problem] : Ready().leases().Problems())
     AddProblem("source " + source, problem, status);

@@ -55,7 +55,10 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
   if (draft.head.term() > 0) {
     Estate both = estate;  // another replica may have answered the survey, with a later head
     both.head = draft.head;
-    if (const std::string doubt = WhyNotNewest(both, known, archive_); !doubt.empty())
+    Precedent heard = known;
+    heard.witnesses_unheard =
+        false;  // the plan has weighed that, with replicas that a promise doesn't wait for
+    if (const std::string doubt = WhyNotNewest(both, heard, archive_); !doubt.empty())
       throw Unavailable("{}", doubt);
     AdoptSettings(estate, draft);
     if (MayLackASetting(estate, archive_)) draft.head.mutable_settings()->set_in_doubt(true);

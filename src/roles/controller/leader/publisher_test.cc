@@ -249,6 +249,16 @@ TEST_F(Succession, TheOnlyReplicaLeftIsNotTrustedUnlessMostCollectorsBearItOut) 
   EXPECT_EQ(Elect(2).state, "v1");
 }
 
+TEST_F(Succession, WithAReplicaAwayAndEtcdEmptyItMustHearAWitness) {
+  Elect(0).Publish();
+  etcd_.Restore({});
+  known_ = {.version = 1, .witnesses_unheard = true};
+  machines_[0].down = true;
+  EXPECT_THAT([&] { Elect(2); }, FailsWith("too few controllers and collectors"));
+  machines_[0].down = false;
+  EXPECT_EQ(Elect(2).state, "v1");
+}
+
 TEST_F(Succession, SettingsChangedSinceTheLastHeadAreKept) {
   Elect(0).Publish();
   const Snapshot snapshot = registry_.Read();

@@ -76,8 +76,10 @@ std::string WhyNotNewest(const Estate& estate, const Precedent& known, const Arc
   if (estate.settings.origin() != estate.head.settings().origin())
     return "the collectors have the settings of another cluster; run `ripplemap restore`";
   if (estate.etcd.head.exists() || known.most_remember) return {};
-  const bool is_new = version == 0 && std::ranges::all_of(estate.records, &Records::value_type::has_value);
-  if (is_new || EnoughHaveTheirDisks(estate.records, archive)) return {};
+  const bool all_answer = std::ranges::all_of(estate.records, &Records::value_type::has_value);
+  if (version == 0 && all_answer) return {};
+  // One of the disks may be old, and the only other copy out of reach.
+  if (EnoughHaveTheirDisks(estate.records, archive) && (all_answer || !known.witnesses_unheard)) return {};
   return fmt::format("too few controllers and collectors are left to show that version {} was the last; {}",
                      version, kWaysOut);
 }

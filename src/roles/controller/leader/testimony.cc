@@ -1,6 +1,7 @@
 #include "roles/controller/leader/testimony.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "clients/collector/watermark.h"
 #include "roles/controller/registry/commands.h"
@@ -110,13 +111,12 @@ pb::Watermark Testimony::NewsFor(const std::string& site) const {
 bool Testimony::Hear(const std::string& site, std::span<const CollectorStatus> answers,
                      const pb::Watermark& told) {
   Site& state = sites_.at(site) = {.listed = answers.size(), .delivered = told.stamp()};
-  size_t answered = 0;
   bool lacks_settings = false;
   for (const CollectorStatus& answer : answers) {
     const pb::Watermark& mark = answer.state.watermark();
     pb::StoredSettings settings;
     if (!answer.error.empty() || !settings.ParseFromString(mark.settings())) continue;
-    ++answered;
+    ++state.answering;
     state.working += answer.state.unsound() ? 0 : 1;
     state.remembering += mark.version() > 0 ? 1 : 0;
     if (!mark.unsynced()) {
@@ -136,7 +136,7 @@ bool Testimony::Hear(const std::string& site, std::span<const CollectorStatus> a
       earliest_fence_ = std::min(earliest_fence_, answer.state.earliest_fence());
     lacks_settings = lacks_settings || ripplemap::IsLater(told.stamp(), mark.stamp());
   }
-  heard_ = heard_ || answered * 2 >= answers.size();
+  heard_ = heard_ || state.answering * 2 >= answers.size();
   if (HaveSynced(*known_.settings)) witnessed_ = known_.settings;
   std::erase_if(seen_.pauses, [&](const pb::PauseFlag& pause) { return Recalls(*witnessed_, pause.id()); });
   if (lacks_settings) state.delivered.Clear();
@@ -147,14 +147,19 @@ std::optional<Precedent> Testimony::Find() const {
   if (!heard_) return std::nullopt;
   size_t listed = 0;
   size_t remembering = 0;
+  size_t silent_sites = 0;  // in which half of the collectors may know more, like the next
+  size_t forgetful_sites = 0;
   for (const auto& [name, site] : sites_) {
     if (site.listed == 0) return std::nullopt;
     listed += site.listed;
     remembering += site.remembering;
+    silent_sites += site.answering * 2 <= site.listed ? 1 : 0;
+    forgetful_sites += site.remembering * 2 <= site.listed ? 1 : 0;
   }
   Precedent known = known_;
   known.pauses = Pauses();
-  known.most_remember = remembering * 2 > listed;
+  known.most_remember = remembering * 2 > listed && forgetful_sites < CountOf(Sites::kEnoughToWitness);
+  known.witnesses_unheard = silent_sites > 0 && silent_sites >= CountOf(Sites::kEnoughToWitness);
   return known;
 }
 
@@ -177,19 +182,24 @@ std::vector<pb::PauseFlag> Testimony::Objections() const {
   return pauses;
 }
 
+size_t Testimony::CountOf(Sites sites) const {
+  return std::min<size_t>(sites == Sites::kOne ? 1 : 2, sites_.size());
+}
+
 template <typename Count>
-bool Testimony::HalfOfASite(const Count& count) const {
-  return sites_.empty() || std::ranges::any_of(sites_, [&](const auto& site) {
-           return site.second.listed > 0 && static_cast<size_t>(count(site.second)) * 2 >= site.second.listed;
-         });
+bool Testimony::HalfOf(Sites sites, const Count& count) const {
+  const auto has_half = [&](const auto& site) {
+    return site.second.listed > 0 && static_cast<size_t>(count(site.second)) * 2 >= site.second.listed;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(sites_, has_half), CountOf(sites));
 }
 
-bool Testimony::AreAnswering() const {
-  return HalfOfASite([](const Site& site) { return site.working; });
+bool Testimony::AreAnswering(Sites sites) const {
+  return HalfOf(sites, [](const Site& site) { return site.working; });
 }
 
-bool Testimony::HaveSynced(uint32_t version) const {
-  return HalfOfASite([&](const Site& site) {
+bool Testimony::HaveSynced(uint32_t version, Sites sites) const {
+  return HalfOf(sites, [&](const Site& site) {
     return std::ranges::count_if(site.synced,
                                  [&](const auto& mark) { return mark.next_version() >= version; });
   });
@@ -197,7 +207,7 @@ bool Testimony::HaveSynced(uint32_t version) const {
 
 bool Testimony::HaveSynced(const pb::StoredSettings& settings) const {
   const pb::Watermark::Stamp stamp = StampOf(settings);
-  return HalfOfASite([&](const Site& site) {
+  return HalfOf(Sites::kEnoughToWitness, [&](const Site& site) {
     return std::ranges::count_if(site.synced,
                                  [&](const auto& mark) { return !ripplemap::IsLater(stamp, mark.stamp()); });
   });
@@ -205,7 +215,7 @@ bool Testimony::HaveSynced(const pb::StoredSettings& settings) const {
 
 bool Testimony::HaveSynced(const pb::PauseFlag& pause) const {
   if (Recalls(*witnessed_, pause.id())) return true;
-  return HalfOfASite([&](const Site& site) {
+  return HalfOf(Sites::kOne, [&](const Site& site) {
     return std::ranges::count_if(site.synced,
                                  [&](const auto& mark) { return Lists(mark.pauses(), pause.id()); });
   });

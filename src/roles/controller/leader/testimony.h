@@ -1,5 +1,8 @@
 // No disk can tell that it is old. So the collectors keep the highest version and the newest settings, and a
 // controller holds what it finds in etcd and on the replicas against their word.
+//
+// A version or a change is *witnessed* once half of the collectors in each of two sites have synced it, or of
+// the only site. So most of the collectors of all sites but one include a witness.
 #pragma once
 
 #include <map>
@@ -23,7 +26,10 @@ struct Precedent {
   std::shared_ptr<const pb::StoredSettings>
       stray;                          // earlier ones with a change that `settings` lack, or null
   std::vector<pb::PauseFlag> pauses;  // that `settings` have not taken in
-  bool most_remember = false;         // most of all the collectors answer, and have heard of a version
+  // Most of all the collectors answer and have heard of a version, and they are sure to include a witness.
+  bool most_remember = false;
+  bool witnesses_unheard =
+      false;  // the collectors that don't answer could have been a version's only witnesses
   // What to add to this controller's clock for the time by a vote with the collectors, and for the later of
   // two times that tie.
   Micros correction = 0;
@@ -54,10 +60,14 @@ class Testimony {
   // without.
   std::vector<pb::PauseFlag> Objections() const;
 
-  // Each is about half of some site's collectors, as of their last answers, and is true if there is no site.
-  bool AreAnswering() const;
-  bool HaveSynced(uint32_t version) const;
+  // Each is about half of the collectors in each of so many sites, as of their last answers, and is true if
+  // there is no site.
+  enum class Sites : uint8_t { kOne, kEnoughToWitness };
+  bool AreAnswering(Sites sites = Sites::kOne) const;
+  bool HaveSynced(uint32_t version, Sites sites = Sites::kEnoughToWitness) const;
+  // Of enough sites to witness them.
   bool HaveSynced(const pb::StoredSettings& settings) const;
+  // Of one site, since a pause must work wherever it can.
   bool HaveSynced(const pb::PauseFlag& pause) const;
   // Whether they have, at any time, synced settings with all the changes of these.
   bool HaveWitnessed(const pb::StoredSettings& settings) const;
@@ -65,6 +75,7 @@ class Testimony {
  private:
   struct Site {
     size_t listed = 0;  // 0 until it is asked
+    size_t answering = 0;
     size_t working = 0;
     size_t remembering = 0;
     std::vector<pb::Watermark> synced;  // without their settings
@@ -73,8 +84,9 @@ class Testimony {
 
   void Learn(const pb::StoredSettings& settings);
   std::vector<pb::PauseFlag> Pauses() const;
+  size_t CountOf(Sites sites) const;
   template <typename Count>
-  bool HalfOfASite(const Count& count) const;
+  bool HalfOf(Sites sites, const Count& count) const;
 
   Precedent known_;
   // Hearsay is not passed on, so that an empty collector never vouches for what an old one said.

@@ -34,6 +34,44 @@ TEST(Testimony, APauseThatWasNeverTakenInCountsHoweverOld) {
   EXPECT_TRUE(testimony.NewsFor("east").taken_pauses().empty());
 }
 
+// The collectors in `up`, by their bits, answer. Those in `told` have version 2, and the others version 1.
+Testimony AfterAsking(const std::vector<std::string>& sites, size_t each, uint32_t up, uint32_t told) {
+  Testimony testimony(sites);
+  uint32_t bit = 1;
+  for (const std::string& site : sites) {
+    std::vector<CollectorStatus> answers(each);
+    for (CollectorStatus& answer : answers) {
+      if ((up & bit) == 0) answer.error = "down";
+      answer.state.mutable_watermark()->set_version(1);
+      answer.state.mutable_watermark()->set_next_version((told & bit) != 0 ? 2 : 1);
+      bit <<= 1;
+    }
+    testimony.Hear(site, answers, {});
+  }
+  return testimony;
+}
+
+TEST(Testimony, WhateverWasWitnessedIsKnownToAnyoneWhoHasHeardEnough) {
+  using Names = std::vector<std::string>;
+  for (const Names& sites : {Names{"a"}, Names{"a", "b"}, Names{"a", "b", "c"}}) {
+    for (const size_t each : {2, 3}) {
+      const uint32_t all = (1U << (sites.size() * each)) - 1;
+      std::vector<uint32_t> enough;
+      for (uint32_t up = 0; up <= all; ++up) {
+        const std::optional<Precedent> known = AfterAsking(sites, each, up, 0).Find();
+        if (known && (known->most_remember || !known->witnesses_unheard)) enough.push_back(up);
+      }
+      if (sites.size() > 1) {
+        EXPECT_THAT(enough, testing::Contains(all >> each)) << "a site may be lost";
+      }
+      for (uint32_t told = 0; told <= all; ++told) {
+        if (!AfterAsking(sites, each, all, told).HaveSynced(2)) continue;
+        ASSERT_TRUE(std::ranges::all_of(enough, [&](uint32_t up) { return (up & told) != 0; })) << told;
+      }
+    }
+  }
+}
+
 // A collector dies with pause 1, which the settings have yet to take in.
 class ReturningCollector : public testing::Test {
  protected:

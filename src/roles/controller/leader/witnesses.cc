@@ -8,6 +8,8 @@
 namespace ripplemap::controller {
 namespace {
 
+using Sites = Testimony::Sites;
+
 constexpr Micros kExchangePause = kSecond;
 constexpr Micros kSyncPoll = 50 * kMillisecond;
 constexpr Micros kLongestReservation = 10 * kSecond;
@@ -69,12 +71,12 @@ bool Witnesses::Announce(const pb::StoredSettings& settings, Micros patience) {
   const absl::MutexLock lock(&mutex_);
   if (testimony_.NoteConfirmed(settings)) WakeAll();
   if (testimony_.HaveWitnessed(settings)) return true;
-  return testimony_.AreAnswering() && Await(
-                                          [&] {
-                                            mutex_.AssertReaderHeld();
-                                            return testimony_.HaveSynced(settings);
-                                          },
-                                          patience);
+  return testimony_.AreAnswering(Sites::kEnoughToWitness) && Await(
+                                                                 [&] {
+                                                                   mutex_.AssertReaderHeld();
+                                                                   return testimony_.HaveSynced(settings);
+                                                                 },
+                                                                 patience);
 }
 
 bool Witnesses::Announce(const pb::PauseFlag& pause, Micros patience) {
@@ -87,15 +89,36 @@ bool Witnesses::Announce(const pb::PauseFlag& pause, Micros patience) {
   return testimony_.AreAnswering() && Await(synced, patience);
 }
 
-void Witnesses::Reserve(uint32_t version) {
+bool Witnesses::CanReserve(const Archive& archive) {
+  bool all_work = true;
+  for (size_t i = 0; i < archive.members().size(); ++i) all_work = all_work && !archive.IsFailing(i);
+  const absl::MutexLock lock(&mutex_);
+  return testimony_.AreAnswering(all_work ? Sites::kOne : Sites::kEnoughToWitness);
+}
+
+bool Witnesses::AwaitVersion(uint32_t version) {
   const absl::MutexLock lock(&mutex_);
   testimony_.NoteNext(version);
   const auto synced = [&] {
     mutex_.AssertReaderHeld();
-    return testimony_.HaveSynced(version);
+    return testimony_.HaveSynced(
+        version, testimony_.AreAnswering(Sites::kEnoughToWitness) ? Sites::kEnoughToWitness : Sites::kOne);
   };
   if (!Await(synced, kLongestReservation))
     throw Unavailable("version {} waits until half of some site's collectors have saved its number", version);
+  return testimony_.HaveSynced(version);
+}
+
+void Witnesses::Reserve(uint32_t version, Archive& archive) {
+  const auto has_it = [&](const auto& record) { return record && record->newest().version() >= version; };
+  const Micros deadline = SystemClock().Steady() + kLongestReservation;
+  while (!AwaitVersion(version) && !std::ranges::all_of(archive.Survey(), has_it)) {
+    if (!CanReserve(archive) || SystemClock().Steady() > deadline) {
+      throw Unavailable("version {} waits for every controller, or for half of the collectors in two sites",
+                        version);
+    }
+    SleepFor(kSyncPoll);
+  }
 }
 
 bool Witnesses::Await(const std::function<bool()>& synced, Micros patience) {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "plumbing/tasks/repeater.h"
+#include "roles/controller/archive/archive.h"
 #include "roles/controller/leader/clock_vote.h"
 #include "roles/controller/leader/testimony.h"
 
@@ -27,18 +28,23 @@ class Witnesses {
   std::optional<Precedent> Find();
   std::vector<pb::PauseFlag> Objections();
   bool AreAnswering();
+  // Whether a Reserve is likely to succeed.
+  bool CanReserve(const Archive& archive);
   // A Find that throws Unavailable.
   Precedent Require();
 
   void NoteInForce(const pb::Head& head);
 
-  // These pass on what is safe on the replicas, and wait until half of some site's collectors have synced it.
-  // The first two return false if they don't in time, and the last throws Unavailable.
+  // These pass on what is safe on the replicas, and wait until the collectors have synced it, as in
+  // Testimony. The first two return false if they don't in time, and the last throws Unavailable. For a
+  // version that every replica has, one site will do.
   bool Announce(const pb::StoredSettings& settings, Micros patience);
   bool Announce(const pb::PauseFlag& pause, Micros patience);
-  void Reserve(uint32_t version);
+  void Reserve(uint32_t version, Archive& archive);
 
  private:
+  // Returns whether it is witnessed.
+  bool AwaitVersion(uint32_t version);
   bool Await(const std::function<bool()>& synced, Micros patience) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Exchange(const std::string& site, SiteClient& collectors);
   void WakeAll();

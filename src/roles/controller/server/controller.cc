@@ -332,7 +332,7 @@ pb::CatalogList Controller::GetRecentCatalogs() {
 
 RestoreParts Controller::PartsForRestore() {
   return {registry_, archive_, parts_.leader.clock, elector_.witnesses().Require(),
-          [this](uint32_t version) { elector_.witnesses().Reserve(version); }};
+          [this](uint32_t version) { elector_.witnesses().Reserve(version, archive_); }};
 }
 
 pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {

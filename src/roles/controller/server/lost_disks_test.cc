@@ -306,7 +306,7 @@ TEST_F(UnconfirmedChange, IsNotShownOnceItsTermHasEnded) {
   EXPECT_THAT([&] { controller_.GetSettings(); }, FailsWith("taking over"));
   EXPECT_THAT([&] { Client(Role::kOperator, {})->BeginCommand(); }, FailsWith("taking over"));
   try {
-    EXPECT_EQ(controller_.GetStatus().settings_revision(), confirmed_);  // if it has just failed to lead
+    EXPECT_FALSE(controller_.GetStatus().has_settings_revision());  // if it has just failed to lead
   } catch (const Unavailable& error) {
     EXPECT_THAT(error.what(), testing::HasSubstr("taking over"));
   }
