@@ -51,11 +51,11 @@ Assembler::Assembler(const pb::FlowExports& config, Parts parts, std::set<uint16
 }
 
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
-  Placement placement(std::move(catalog), config_);
-  if (!eras_.KeepsHostIds(placement.catalog())) SealAll();
-  eras_.Begin(std::move(placement), now, time_);
-  spans_.Follow(eras_.newest().placement, now, time_);
-  const std::vector<std::string>& unknown = eras_.newest().placement.unknown_hosts();
+  const auto placement = std::make_shared<const Placement>(std::move(catalog), config_);
+  if (!eras_.KeepsHostIds(placement->catalog())) SealAll();
+  eras_.Begin(placement, now, time_);
+  spans_.Follow(placement, now, time_);
+  const std::vector<std::string>& unknown = placement->unknown_hosts();
   metrics_.SetProblem("exporters", unknown.empty()
                                        ? ""
                                        : fmt::format("the catalog has no host {}", fmt::join(unknown, ", ")));
@@ -144,10 +144,10 @@ void Assembler::AddMessage(size_t exporter, Micros now, std::span<Flow> flows) {
   const auto [earlier, later] = std::minmax(*first.start, *second.start);
   const Eras::Era& era = eras_.At(earlier);
   if (later > now || &era != &eras_.At(std::max(*first.end, *second.end))) return false;
-  const Initiator initiator = era.placement.InitiatorByCatalog(exporter, first);
+  const Initiator initiator = era.placement->InitiatorByCatalog(exporter, first);
   if (initiator == Initiator::kUnknown) return false;
   const bool forth = initiator == Initiator::kSource;
-  if (!filer_.AddWhole(exporter, era.placement, forth ? first : second)) return false;
+  if (!filer_.AddWhole(exporter, *era.placement, forth ? first : second)) return false;
   exporters_[exporter].NoteAnswer();
   return true;
 }
@@ -184,7 +184,7 @@ void Assembler::AddDecided(size_t exporter, const Flow& flow, Initiator initiato
 std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
   std::vector<std::string> names;
   if (eras_.empty()) return names;
-  const Placement& placement = eras_.newest().placement;
+  const Placement& placement = *eras_.newest().placement;
   const auto sending = [&](size_t exporter) {
     return exporters_[exporter].has_declared_delay() && exporters_[exporter].IsSending(now);
   };

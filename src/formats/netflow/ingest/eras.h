@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <memory>
 
 #include "formats/netflow/ingest/placement.h"
 
@@ -12,11 +13,11 @@ class Eras {
  public:
   struct Era {
     Micros since;
-    Placement placement;
+    std::shared_ptr<const Placement> placement;
   };
 
   // Forgets those that ended before any span that can still be open at `time`, which is the Assembler's.
-  void Begin(Placement placement, Micros now, Micros time);
+  void Begin(std::shared_ptr<const Placement> placement, Micros now, Micros time);
   void Clear() { eras_.clear(); }
   bool empty() const { return eras_.empty(); }
   // Whether each host has the same ID in `next`. Not so after the controllers start afresh, or go back to a
@@ -33,8 +34,8 @@ class Eras {
   // The newest catalog that the record tells of, unless only that of its start watches it.
   const Placement& PlacementOf(size_t exporter, const Flow& flow, Micros now) const {
     const Micros start = flow.start.value_or(now);
-    const Placement& first = At(start).placement;
-    const Placement& last = At(std::max(start, flow.end.value_or(start))).placement;
+    const Placement& first = *At(start).placement;
+    const Placement& last = *At(std::max(start, flow.end.value_or(start))).placement;
     return &first == &last || last.Place(exporter, flow, true).watched() ? last : first;
   }
 

@@ -36,7 +36,7 @@ bool Concerns(const Half& half, const Placed& placed) {
 }  // namespace
 
 uint8_t Filer::WatcherOf(HostId host, size_t exporter) const {
-  const std::vector<size_t>& watchers = eras_.newest().placement.WatchersOf(host);
+  const std::vector<size_t>& watchers = eras_.newest().placement->WatchersOf(host);
   if (watchers.size() == 1) return 0;
   return (std::ranges::find(watchers, exporter) - watchers.begin()) % StartMarks::kWatchers;
 }
@@ -230,8 +230,8 @@ bool Filer::Spoil(size_t exporter, const Placed& placed, SpanId span, const char
   };
   const Eras::Era& first = eras_.At(part.news_from);
   const Eras::Era& last = eras_.At(std::max(part.news_from, half.end));
-  const Placed after = last.placement.Place(half.exporter, flow, from_client);
-  const Placed before = &first == &last ? after : first.placement.Place(half.exporter, flow, from_client);
+  const Placed after = last.placement->Place(half.exporter, flow, from_client);
+  const Placed before = &first == &last ? after : first.placement->Place(half.exporter, flow, from_client);
   if (!Concerns(half, before) && !Concerns(half, after)) return Count(half.exporter, Drop::kUnwatched);
   if (HaveSameHosts(before, after)) return add(half, after, part);
   Half earlier = half;

@@ -299,6 +299,20 @@ TEST_F(Keeping, AnEndedRunIsJudgedFromWhereItHadGotAndOnlyOnce) {
   EXPECT_EQ(StoredFrom(7), 1);
 }
 
+// The finisher follows each of the day's catalogs, and forgets the old ones as it goes.
+TEST_F(Keeping, ARunIsFinishedLongAfterItsCatalogChanged) {
+  std::string services;
+  for (int version = 0; version < 3; ++version) {
+    services += fmt::format(", {{name: n{0}, port: 8{0}, hosts: [a]}}", version);
+    SetCatalog("10.0.0.2", services);
+    RunUntil(now_ + 30 * kMinute);
+  }
+  Send(0, {{.start = now_, .client_port = 7}});
+  RunUntil(now_ + kSecond);
+  FinishLastRun();
+  EXPECT_EQ(StoredFrom(7), 1);
+}
+
 // Its collector reached no peer in its last seconds, and returns after a peer has finished the run.
 TEST_F(Keeping, BatchesThatTurnUpAfterTheirRunWasFinishedAreJudgedToo) {
   RunUntil(kT + kSecond);

@@ -31,17 +31,17 @@ Micros OpenSpans::DelayOf(HostId id) const {
   return delay;
 }
 
-void OpenSpans::Follow(const Placement& placement, Micros now, Micros time) {
-  const Placement* before = std::exchange(placement_, &placement);
+void OpenSpans::Follow(const std::shared_ptr<const Placement>& placement, Micros now, Micros time) {
+  const std::shared_ptr<const Placement> before = std::exchange(placement_, placement);
   for (HostId id = 0; id < hosts_.size(); ++id) {
-    if (placement.AgreesOn(id, *before)) continue;
+    if (placement->AgreesOn(id, *before)) continue;
     if (before->WatchersOf(id).empty()) hosts_[id].first_watched = SpanOf(now) + 1;
     hosts_[id].doubted.emplace_back(SpanOf(confirmed_at_), SpanOf(now));
-    for (const size_t exporter : placement.WatchersOf(id))
+    for (const size_t exporter : placement->WatchersOf(id))
       exporters_[exporter].CountDoubt(Exporter::kNewCatalog, now);
   }
   // A new host's first spans take the flows that began before it was watched.
-  for (HostId id = hosts_.size(); id < placement.catalog().host_count(); ++id)
+  for (HostId id = hosts_.size(); id < placement->catalog().host_count(); ++id)
     hosts_.push_back({.first_open = SpanOf(time - DelayOf(id)) - 1, .first_watched = SpanOf(now) + 1});
 }
 

@@ -28,9 +28,8 @@ class OpenSpans {
             PieceWriter::Sink sink)
       : exporters_(exporters), attempts_(attempts), drops_(drops), run_(run), sink_(std::move(sink)) {}
 
-  // These two are as Assembler::SetCatalog and ConfirmCatalog say, and `time` is the Assembler's. `placement`
-  // must last until the next has been given, or until SealAll.
-  void Follow(const Placement& placement, Micros now, Micros time);
+  // These two are as Assembler::SetCatalog and ConfirmCatalog say, and `time` is the Assembler's.
+  void Follow(const std::shared_ptr<const Placement>& placement, Micros now, Micros time);
   void ConfirmCatalog(Micros time) { confirmed_at_ = time; }
 
   SpanId FirstOpen(HostId id) const { return hosts_[id].first_open; }
@@ -91,7 +90,7 @@ class OpenSpans {
   Drops& drops_;
   const uint64_t run_;
   const PieceWriter::Sink sink_;
-  const Placement* placement_ = nullptr;
+  std::shared_ptr<const Placement> placement_;
   uint64_t boot_ = WithBitsOf(run_, kBitsOfShare, RandomBoot());  // whoever judges the run again shares it
   uint64_t preview_boot_ = RandomBoot();
   std::vector<Host> hosts_;
