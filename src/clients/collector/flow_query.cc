@@ -174,6 +174,7 @@ class SiteQuery {
       report_.notes.push_back(fmt::format("Some of site {}'s records from before {} have expired.", site_,
                                           TimeOf(expired_before_)));
     }
+    NoteUnlistedExports();
     for (const CollectorStatus& collector : collectors_) {
       if (const SpanId doubted = collector.state.doubted_end_span();
           doubted > std::max<SpanId>(0, SpanOf(query_.from))) {
@@ -181,6 +182,20 @@ class SiteQuery {
                           TimeOf(doubted), site_));
       }
     }
+  }
+
+  // The collectors were asked before anything was read, so this misses none that were judged meanwhile.
+  void NoteUnlistedExports() {
+    SpanId first = kMaxSpan;
+    for (const CollectorStatus& collector : collectors_) {
+      if (collector.state.has_unlisted_exports_span())
+        first = std::min(first, collector.state.unlisted_exports_span());
+    }
+    if (first == kMaxSpan || SpanStart(first) >= query_.until) return;
+    report_.notes.push_back(
+        fmt::format("Exported flows from {} on may be missing: site {} has stored some that still wait for a "
+                    "collector, the controllers or their template.",
+                    TimeOf(first), site_));
   }
 
   // Returns whether the span has expired, as any may while the query runs.

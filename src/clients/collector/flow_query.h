@@ -30,7 +30,7 @@ struct FlowQuery {
 struct FlowQueryReport {
   uint64_t pieces = 0;
   uint64_t incomplete_pieces = 0;   // not sealed yet, or with drops; their records are given all the same
-  std::vector<std::string> notes;   // the sites whose records begin, or are whole, only after the period does
+  std::vector<std::string> notes;   // why a site's records may not cover the period, though none is lost
   std::vector<std::string> doubts;  // why records may be missing; only with `partial`
 };
 

@@ -142,6 +142,11 @@ std::optional<size_t> MessageLength(std::string_view bytes) {
   return std::nullopt;
 }
 
+uint64_t DigestOf(const pb::ExporterMemory::Set& set) {
+  const std::string bytes = set.SerializeAsString();
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
 Decoder::Decoder(const pb::ExporterMemory& memory) {
   if (memory.format() > kMemoryFormat) return;
   for (const pb::ExporterMemory::Domain& saved : memory.domains()) {
@@ -153,15 +158,7 @@ Decoder::Decoder(const pb::ExporterMemory& memory) {
     for (const auto& entry : saved.sampling())
       domain.options.sampling.Set(entry.first, {.one_in = entry.second});
   }
-  for (const pb::ExporterMemory::Set& saved : memory.waiting_sets()) {
-    const Header header = {.session = saved.session(),
-                           .protocol = static_cast<uint16_t>(saved.protocol()),
-                           .domain = saved.domain(),
-                           .export_time = saved.export_time_us(),
-                           .uptime_ms = saved.uptime_ms()};
-    waiting_.push_back(
-        {header, static_cast<uint16_t>(saved.id()), std::string(Record::kLead, '\0') + saved.records()});
-  }
+  for (const pb::ExporterMemory::Set& saved : memory.waiting_sets()) waiting_.push_back(Load(saved));
   changed_ = false;
   Abandon([](const Header& header) { return (header.session & kOverTcp) != 0; });
 }
@@ -269,13 +266,7 @@ void Decoder::ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows) 
     } else if (id >= kFirstDataSet) {
       message.doubt = "no template";
       message.has_waiting_set = true;
-      if (waiting_.size() >= max_waiting_sets_) {
-        waiting_.pop_front();
-        ++abandoned_sets_;
-      } else {
-        changed_ = true;
-      }
-      waiting_.push_back({message.header, id, std::string(Record::kLead, '\0').append(set.rest())});
+      Wait({message.header, id, std::string(Record::kLead, '\0').append(set.rest())});
     } else {
       Skip(message, "unknown set");
     }
@@ -326,7 +317,11 @@ void Decoder::ForgetTemplates(Session session) {
 }
 
 void Decoder::Abandon(const std::function<bool(const Header&)>& which) {
-  const size_t count = std::erase_if(waiting_, [&](const WaitingSet& set) { return which(set.header); });
+  const size_t count = std::erase_if(waiting_, [&](const WaitingSet& set) {
+    if (!which(set.header)) return false;
+    NoteEnded(set);
+    return true;
+  });
   abandoned_sets_ += count;
   changed_ |= count > 0;
 }
@@ -405,9 +400,84 @@ void Decoder::ReadWaiting(Message& message, uint16_t id, Domain& domain, std::ve
     if (earlier.fault != nullptr || earlier.unread != nullptr)
       Unread(message, earlier.fault != nullptr ? "template does not fit" : earlier.unread);
     message.skipped_bytes |= earlier.fault != nullptr || earlier.skipped_bytes;
+    NoteEnded(*set);
     set = waiting_.erase(set);
     changed_ = true;
   }
+}
+
+Decoder::WaitingSet Decoder::Load(const pb::ExporterMemory::Set& saved) {
+  return {.header = {.session = saved.session(),
+                     .protocol = static_cast<uint16_t>(saved.protocol()),
+                     .domain = saved.domain(),
+                     .export_time = saved.export_time_us(),
+                     .uptime_ms = saved.uptime_ms()},
+          .id = static_cast<uint16_t>(saved.id()),
+          .records = std::string(Record::kLead, '\0') + saved.records(),
+          .digest = DigestOf(saved)};
+}
+
+pb::ExporterMemory::Set Decoder::Save(const WaitingSet& set) {
+  pb::ExporterMemory::Set saved;
+  saved.set_session(set.header.session);
+  saved.set_protocol(set.header.protocol);
+  saved.set_domain(set.header.domain);
+  saved.set_export_time_us(set.header.export_time);
+  saved.set_uptime_ms(set.header.uptime_ms);
+  saved.set_id(set.id);
+  saved.set_records(set.records.substr(Record::kLead));
+  return saved;
+}
+
+void Decoder::Wait(WaitingSet set) {
+  if (waiting_.size() >= max_waiting_sets_) {
+    NoteEnded(waiting_.front());
+    waiting_.pop_front();
+    ++abandoned_sets_;
+  } else {
+    changed_ = true;
+  }
+  set.copied |= !IsOverUdp(set.header.session);
+  waiting_.push_back(std::move(set));
+}
+
+void Decoder::NoteEnded(const WaitingSet& set) {
+  if (set.digest != 0) ended_.push_back(set.digest);
+}
+
+std::optional<Micros> Decoder::waiting_since() const {
+  if (waiting_.empty()) return std::nullopt;
+  const auto time = [](const WaitingSet& set) { return set.header.export_time; };
+  return time(*std::ranges::min_element(waiting_, {}, time));
+}
+
+bool Decoder::has_uncopied_sets() const { return !std::ranges::all_of(waiting_, &WaitingSet::copied); }
+
+Decoder::SetNews Decoder::TakeSetNews(int64_t& room) {
+  SetNews news = {.ended = std::exchange(ended_, {})};
+  for (WaitingSet& set : waiting_) {
+    if (room <= 0 || std::exchange(set.copied, true)) continue;
+    const pb::ExporterMemory::Set& saved = news.begun.emplace_back(Save(set));
+    set.digest = DigestOf(saved);
+    room -= static_cast<int64_t>(saved.ByteSizeLong());
+  }
+  return news;
+}
+
+void Decoder::Adopt(const pb::ExporterMemory::Set& set, std::vector<Flow>& flows) {
+  WaitingSet copy = Load(set);
+  copy.copied = true;
+  const auto is_same = [&](const WaitingSet& other) { return other.digest == copy.digest; };
+  if (std::ranges::any_of(waiting_, is_same) || std::ranges::count(ended_, copy.digest) > 0) return;
+  Message message{.header = copy.header};
+  const uint16_t id = copy.id;
+  Wait(std::move(copy));
+  const auto domain = domains_.find(KeyOf(message.header));
+  if (domain == domains_.end() || !domain->second.templates.contains(id)) return;
+  const size_t before = flows.size();
+  ReadWaiting(message, id, domain->second, flows);
+  if (flows.size() > before) CompleteFlags(std::span(flows).subspan(before), domain->second.options);
+  abandoned_sets_ += message.skipped_bytes ? 1 : 0;
 }
 
 void Decoder::ForgetBootTime(const Header& header) {
@@ -429,16 +499,7 @@ std::optional<pb::ExporterMemory> Decoder::TakeChangedMemory() {
     for (const auto& [sampler, selector] : domain.options.sampling.all())
       (*saved.mutable_sampling())[sampler] = selector.one_in;
   }
-  for (const WaitingSet& set : waiting_) {
-    pb::ExporterMemory::Set& saved = *memory.add_waiting_sets();
-    saved.set_session(set.header.session);
-    saved.set_protocol(set.header.protocol);
-    saved.set_domain(set.header.domain);
-    saved.set_export_time_us(set.header.export_time);
-    saved.set_uptime_ms(set.header.uptime_ms);
-    saved.set_id(set.id);
-    saved.set_records(set.records.substr(Record::kLead));
-  }
+  for (const WaitingSet& set : waiting_) *memory.add_waiting_sets() = Save(set);
   return memory;
 }
 

@@ -50,6 +50,9 @@ std::optional<size_t> MessageLength(std::string_view bytes);
 // The length of the message at the front of a file of them, which may be NetFlow v9.
 size_t RawMessageLength(std::string_view bytes);
 
+// Tells one waiting set from an exporter's others.
+uint64_t DigestOf(const pb::ExporterMemory::Set& set);
+
 // Decodes one exporter's NetFlow v5, v9 and IPFIX messages. Any bytes are safe. Not thread safe.
 class Decoder {
  public:
@@ -81,6 +84,21 @@ class Decoder {
   // While sets give way to others, that counts as a change only once this is called.
   void NoteWaitingSets() { changed_ |= !waiting_.empty(); }
   size_t waiting_sets() const { return waiting_.size(); }
+  // When the first of them was exported.
+  std::optional<Micros> waiting_since() const;
+
+  // For whoever keeps a second copy of the waiting sets. Those of a TCP connection get none, since their
+  // template can come on no other.
+  struct SetNews {
+    std::vector<pb::ExporterMemory::Set> begun;
+    std::vector<uint64_t> ended;  // by DigestOf, if they may have a copy
+  };
+  bool has_uncopied_sets() const;
+  // What is new since the last call. It takes sets only while `room` is positive, and lowers that by their
+  // bytes.
+  SetNews TakeSetNews(int64_t& room);
+  // Takes such a copy, unless the set waits here already. If its template is known, it appends the flows.
+  void Adopt(const pb::ExporterMemory::Set& set, std::vector<Flow>& flows);
 
  private:
   using DomainKey = std::tuple<Session, uint16_t, uint32_t>;  // with the protocol and the ID
@@ -103,9 +121,15 @@ class Decoder {
     Header header;
     uint16_t id;
     std::string records;  // after Record::kLead bytes of padding
+    bool copied = false;
+    uint64_t digest = 0;  // 0 unless it may have a copy
   };
 
   static DomainKey KeyOf(const Header& header) { return {header.session, header.protocol, header.domain}; }
+  static WaitingSet Load(const pb::ExporterMemory::Set& saved);
+  static pb::ExporterMemory::Set Save(const WaitingSet& set);
+  void Wait(WaitingSet set);
+  void NoteEnded(const WaitingSet& set);
   Domain& DomainOf(const Header& header);
   bool ForgetADomain(const Domain& but);
   uint32_t PresumedSampling(const Header& header, const Domain& domain) const;
@@ -121,6 +145,7 @@ class Decoder {
 
   std::map<DomainKey, Domain> domains_;
   std::deque<WaitingSet> waiting_;
+  std::vector<uint64_t> ended_;
   size_t max_waiting_sets_ = kMaxWaitingSets;
   size_t field_count_ = 0;
   uint64_t messages_ = 0;

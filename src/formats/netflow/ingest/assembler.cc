@@ -7,6 +7,7 @@
 
 #include "formats/netflow/decode/handshake.h"
 #include "plumbing/base/endpoint.h"
+#include "plumbing/base/log.h"
 #include "plumbing/base/port.h"
 
 namespace ripplemap::netflow {
@@ -63,9 +64,29 @@ void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
 
 bool Assembler::FinishSome() {
   spans_.StopWatching();
-  const std::optional<SpanId> due = shelf_.FirstDue();
-  due ? Advance(std::max(time_, SpanStart(*due))) : SealAll();
-  return due.has_value();
+  if (const std::optional<SpanId> due = shelf_.FirstDue()) {
+    Judge(std::max(time_, SpanStart(*due)));
+    return true;
+  }
+  const std::shared_ptr<const Placement> placement = has_catalog() ? eras_.newest().placement : nullptr;
+  SealAll();
+  const std::optional<Shelf::Step> step = shelf_.PassStep();
+  if (!step) return false;
+  ++steps_;
+  time_ = step->to;
+  for (Exporter& exporter : exporters_) exporter.NoteStepPassed();
+  filer_.NoteStep(step->to - step->from);
+  servers().Renew(time_);
+  spans_.ConfirmCatalog(0);
+  eras_.Begin(placement, time_, time_);
+  spans_.Follow(placement, time_, time_);
+  return true;
+}
+
+void Assembler::Inherit(const Legacy& legacy) {
+  servers().Merge(legacy.servers);
+  parts().Merge(legacy.parts);
+  for (const size_t exporter : legacy.showing_answers) exporters_[exporter].NoteAnswer();
 }
 
 void Assembler::SealAll() {
@@ -75,33 +96,54 @@ void Assembler::SealAll() {
 }
 
 void Assembler::Advance(Micros until) {
-  // So long a time without flows is passed over. The clock has jumped, or its spans can no longer be proved.
+  if (shelf_.has_step()) {
+    FinishSome();
+  } else {
+    Judge(until);
+  }
+}
+
+void Assembler::Read(const Shelf::Taken& taken, Micros time) {
+  size_t read = 0;
+  try {
+    if (taken.rows) {
+      ReadFlowRows(*taken.rows, [&](size_t exporter, Micros arrived, std::span<Flow> flows) {
+        AddMessage(exporter, arrived, flows);
+        read += flows.size();
+      });
+      return;
+    }
+  } catch (const std::exception& error) {
+    // It would fail in the same way at each start, and at each peer.
+    LogWarning("some stored flows can't be judged", {{"cause", error.what()}});
+  }
+  drops_.Add(taken.rows ? Drop::kDamagedLog : Drop::kLostDisk, taken.flows - std::min(read, taken.flows));
+  spans_.DoubtAll(SpanOf(time) + 1);
+}
+
+void Assembler::Judge(Micros until) {
+  // So long a time without flows is passed over, since its spans can no longer be proved.
   const Micros next_flows = std::min(until, SpanStart(shelf_.FirstDue().value_or(kMaxSpan)));
   const bool jumps = next_flows - time_ > 2 * kHour;
   const Micros time = jumps ? next_flows : std::min(until, time_ + kSpanLength);
-  while (const std::optional<Shelf::Taken> taken = shelf_.Take(SpanOf(time))) {
-    if (taken->rows) {
-      ReadFlowRows(*taken->rows, std::bind_front(&Assembler::AddMessage, this));
-    } else {
-      drops_.Add(Drop::kLostDisk, taken->flows);
-      spans_.DoubtAll(SpanOf(time) + 1);
-    }
-  }
+  while (const std::optional<Shelf::Taken> taken = shelf_.Take(SpanOf(time))) Read(*taken, time);
   time_ = time;
   AddWaiting(/*all=*/false);
   spans_.SealDue(time_);
   if (std::abs(SpanOf(time_) - pruned_at_) < kSpansBetweenPrunes) return;
   pruned_at_ = SpanOf(time_);
-  filer_.Prune(time_, LongestDelay());
+  filer_.Prune(time_, LongestDelay(exporters_));
 }
 
-Micros Assembler::LongestDelay() const {
-  return std::ranges::max_element(exporters_, {}, &Exporter::delay)->delay();
-}
-
-// A flow tells of no time that is over kClockTolerance after its arrival, and late ones wait for a span.
-SpanId Assembler::JudgedBefore() const {
-  return std::min(spans_.FirstOpen(), SpanOf(time_ - LongestDelay())) - 2;
+// A flow tells of no time that is over kClockTolerance after its arrival. To make a span's piece again, a
+// finisher also needs the parts of its connections that came up to a delay earlier.
+Checkpoint Assembler::checkpoint() const {
+  const Micros delay = LongestDelay(exporters_);
+  const SpanId sealed_before = std::min(spans_.FirstOpen(), SpanOf(time_ - delay));
+  return {.steps = steps_,
+          .judged_before = sealed_before - Checkpoint::kUnsealedSpans - 2 - SpanOf(delay) - 1,
+          .sealed_before = sealed_before,
+          .assembled_until = time_};
 }
 
 void Assembler::AddMessage(size_t exporter, Micros now, std::span<Flow> flows) {

@@ -4,6 +4,8 @@
 // It has a time of its own, which follows the intake's and may fall far behind without changing any result.
 // When it seals a span at that time, it has read every flow that had arrived by then and tells of the span.
 // So memory holds the records of about two spans, however long the exporters' delay or its own lag.
+//
+// A step of the clock ends a run, as a stop does: it judges all that came before, and begins afresh.
 #pragma once
 
 #include <deque>
@@ -11,8 +13,10 @@
 #include <set>
 #include <vector>
 
+#include "formats/netflow/ingest/checkpoint.h"
 #include "formats/netflow/ingest/exporter.h"
 #include "formats/netflow/ingest/filer.h"
+#include "formats/netflow/ingest/legacy.h"
 #include "formats/netflow/ingest/open_spans.h"
 #include "formats/netflow/ingest/orienter.h"
 #include "formats/netflow/ingest/shelf.h"
@@ -51,19 +55,26 @@ class Assembler {
   // must have advanced to `until`. It needs a catalog. Throws Error if a batch can't be read now.
   void Advance(Micros until);
   Micros time() const { return time_; }
+  // No span that it seals from now on is complete, or waits for its exporters.
+  void StopWatching() { spans_.StopWatching(); }
   // For an intake that has closed: judges some of the flows that wait, without waiting for their delay, into
   // incomplete spans. Once none is left it seals all, forgets the catalog and returns false. Throws as
   // Advance.
   bool FinishSome();
 
-  // Once all that the sink has got is stored, no flow that arrived before this span is needed again.
-  SpanId JudgedBefore() const;
+  Checkpoint checkpoint() const;
+  KnownServers& servers() { return orienter_.servers(); }
+  netflow::Parts& parts() { return filer_.parts(); }
+  // Adds what earlier runs knew.
+  void Inherit(const Legacy& legacy);
 
   // The names of the hosts that can be tested by their exporters: all are sending, and have a declared delay.
   std::vector<std::string> ExportedHosts(Micros now) const;
 
  private:
   void SealAll();
+  void Judge(Micros until);
+  void Read(const Shelf::Taken& taken, Micros time);
   void AddMessage(size_t exporter, Micros now, std::span<Flow> flows);
   void Add(size_t exporter, Flow& flow, Micros now);
   void AddDecided(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
@@ -71,7 +82,6 @@ class Assembler {
   void AddUnoriented(size_t exporter, const Flow& flow, Micros now);
   void AddWaiting(bool all);
   void Count(size_t exporter, Drop cause) { exporters_[exporter].Count(cause); }
-  Micros LongestDelay() const;
 
   const pb::FlowExports config_;
   std::set<uint16_t> own_ports_;
@@ -87,6 +97,7 @@ class Assembler {
   Filer filer_;
   Micros time_;
   SpanId pruned_at_ = 0;
+  size_t steps_ = 0;
 };
 
 }  // namespace ripplemap::netflow

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -64,6 +65,13 @@ void Drops::Add(Drop cause, uint64_t count, const std::string& exporter) {
 std::string Drops::NameOf(Drop cause) {
   const auto [family, name] = kCauses[static_cast<size_t>(cause)];
   return fmt::format("{} ({})", family->unit == nullptr ? "ignored" : family->unit, name);
+}
+
+Drops::Counts Drops::All() {
+  Counts counts{};
+  const absl::MutexLock lock(&mutex_);
+  std::ranges::transform(tallies_, counts.begin(), &Tally::total);
+  return counts;
 }
 
 std::map<std::string, uint64_t> Drops::Totals() {

@@ -20,8 +20,8 @@ enum class Drop : uint8_t {
   kTooOld,
   kUnknownClient,  // nothing shows which end opened the connection
   kNoRoom,         // too many already wait for the disks, a catalog or a peer
-  kDamagedLog,     // this and the next: in an earlier release's files, and unreadable
-  kCrash,
+  kDamagedLog,     // stored, but unreadable
+  kCrash,          // in an earlier release's files
   kCollectorDown,
   kLostDisk,  // both copies were lost before their span was due
   // Messages, whose records can't be counted.
@@ -54,6 +54,9 @@ class Drops {
   // It takes a lock, so add up first where there is one for each record. `exporter` is empty if unknown.
   void Add(Drop cause, uint64_t count, const std::string& exporter = "");
 
+  // All that has been added so far, in the order of Drop.
+  using Counts = std::array<uint64_t, kDropCauses>;
+  Counts All();
   // All that has been lost so far, by NameOf.
   std::map<std::string, uint64_t> Totals();
   static std::string NameOf(Drop cause);

@@ -156,6 +156,55 @@ void Exporter::Receive(Session session, std::string_view bytes, Micros now, std:
   new_flows_ += flows.size();
 }
 
+std::optional<Micros> Exporter::waiting_since() const {
+  const absl::MutexLock lock(&mutex_);
+  return decoder_.waiting_since();
+}
+
+bool Exporter::has_uncopied_sets() const {
+  const absl::MutexLock lock(&mutex_);
+  return decoder_.has_uncopied_sets();
+}
+
+Decoder::SetNews Exporter::TakeSetNews(int64_t& room) {
+  const absl::MutexLock lock(&mutex_);
+  return decoder_.TakeSetNews(room);
+}
+
+// No message has shown that the clock of those flows is fine.
+void Exporter::Adopt(const pb::ExporterMemory::Set& set, std::vector<Flow>& flows) {
+  const absl::MutexLock lock(&mutex_);
+  flows.clear();
+  decoder_.Adopt(set, flows);
+  for (Flow& flow : flows) flow.unit = kSecond;
+  new_flows_ += flows.size();
+}
+
+void Exporter::NoteStep(Micros from, Micros now) {
+  const absl::MutexLock lock(&mutex_);
+  ++steps_ahead_;
+  may_be_slow_ = true;
+  whole_since_ = std::numeric_limits<Micros>::max();
+  gaps_.clear();
+  for (Micros* time : {&unbroken_since_, &watched_since_, &last_break_, &last_untimed_})
+    *time = std::min(*time, now);
+  doubted_until_ += std::min<Micros>(now - from, 0);
+  for (auto& [key, stream] : streams_.all()) {
+    for (Micros* time : {&stream.export_time, &stream.began, &stream.heard}) *time = std::min(*time, now);
+    stream.ticks.clear();
+  }
+}
+
+void Exporter::NoteStepPassed() {
+  const absl::MutexLock lock(&mutex_);
+  --steps_ahead_;
+}
+
+void Exporter::PassOnDrops() {
+  for (size_t cause = 0; cause < kDropCauses; ++cause)
+    drops_.Add(static_cast<Drop>(cause), new_drops_[cause].exchange(0), address());
+}
+
 void Exporter::CountMissing(const Streams::Key& key, uint64_t missing) {
   drops_.Add(std::get<2>(key) == kNetflow9 ? Drop::kLostMessage : Drop::kLoss, missing, address());
 }
@@ -222,8 +271,9 @@ const char* Exporter::Follow(Stream& stream, const Message& message, Continuity 
   held_up_ = std::max<Micros>(now - header.export_time - kSecond, 0);
   streams_.NoteHeard(stream, message, now);
 
+  const bool was_slow = std::exchange(may_be_slow_, header.export_time - now > kMostClockError);
   if (message.doubt != nullptr) return message.doubt;
-  if (ClockDiffers(header.export_time, now)) return "clock differs";
+  if (was_slow || ClockDiffers(header.export_time, now)) return "clock differs";
   if (continuity == Continuity::kFirst || returns) return kNewStream;
   if (continuity == Continuity::kRestart) return "restart";
   const bool expired = !over_tcp && message.oldest_template <= message.number &&
@@ -266,11 +316,6 @@ void Exporter::NoteDropped(size_t flows, Micros now) {
   NoteMissed("no room", now - kClockTolerance, now);
 }
 
-bool Exporter::has_waiting_sets() const {
-  const absl::MutexLock lock(&mutex_);
-  return decoder_.waiting_sets() > 0;
-}
-
 void Exporter::NoteMissed(const std::string& cause, Micros after, Micros now) {
   const Micros until = now + kClockTolerance;
   if (gaps_.empty() || after > gaps_.back().until) gaps_.push_back({after, 0});
@@ -294,7 +339,7 @@ void Exporter::NoteDoubt(const std::string& cause, Micros now) {
 
 void Exporter::CountDoubt(const std::string& cause, Micros now) {
   const absl::MutexLock lock(&mutex_);
-  NoteDoubt(cause, now);
+  if (steps_ahead_ == 0) NoteDoubt(cause, now);
 }
 
 void Exporter::Break(const std::string& cause, Micros now) {
@@ -313,7 +358,7 @@ std::optional<Micros> Exporter::NoteLate(Micros from, Micros end, Micros now) {
   metrics_
       .Counter("export_late_starts_total", "Records that came after a span of theirs was sealed.", labels_)
       .Increment();
-  if (lateness <= delay_) return since;
+  if (lateness <= delay_ || steps_ahead_ > 0) return since;
   const Micros needed = lateness + kSpanLength;
   if (needed > kLongestDelay) {
     doubted_until_ = std::max(doubted_until_, now + std::min(2 * (now - awaited_from), kLongestDoubt));
@@ -414,8 +459,7 @@ void Exporter::Maintain(Micros now) {
     if (stream.awaited) mark.exported_until = std::min(mark.exported_until, stream.export_time);
   }
 
-  for (size_t cause = 0; cause < kDropCauses; ++cause)
-    drops_.Add(static_cast<Drop>(cause), new_drops_[cause].exchange(0), address());
+  PassOnDrops();
   flows_total_.Increment(static_cast<double>(std::exchange(new_flows_, 0)));
   untimed_total_.Increment(static_cast<double>(std::exchange(new_untimed_flows_, 0)));
   delay_seconds_.Set(static_cast<double>(delay_) / kSecond);
@@ -439,6 +483,10 @@ std::optional<std::string> Exporter::TakeChangedMemory() {
   memory_.set_grown_delay_us(delay_);
   memory_.set_set_delay_us(set_delay_);
   return memory_.SerializeAsString();
+}
+
+Micros LongestDelay(const std::deque<Exporter>& exporters) {
+  return std::ranges::max_element(exporters, {}, &Exporter::delay)->delay();
 }
 
 std::deque<Exporter> MakeExporters(const pb::FlowExports& config,

@@ -61,6 +61,17 @@ class Exporter {
   // its template have shown a fine clock, or are its first.
   void Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows);
 
+  // These are as the Decoder's, but Adopt replaces `flows`.
+  std::optional<Micros> waiting_since() const;
+  bool has_uncopied_sets() const;
+  Decoder::SetNews TakeSetNews(int64_t& room);
+  void Adopt(const pb::ExporterMemory::Set& set, std::vector<Flow>& flows);
+
+  // The collector's clock has stepped. No span is whole until the next message, and the Assembler
+  // can't tell how late a record is until it has passed the step too.
+  void NoteStep(Micros from, Micros now);
+  void NoteStepPassed();
+
   // For a TCP connection that has ended, or whose port a new one takes.
   void EndSession(Session session);
 
@@ -79,6 +90,8 @@ class Exporter {
 
   // Counts records or messages of its own that are not stored.
   void Count(Drop cause, uint64_t count = 1) { new_drops_[static_cast<size_t>(cause)] += count; }
+  // Adds those counts to the Drops, as Maintain does.
+  void PassOnDrops();
   // For flows that are judged again: its records from before `time` are out of view.
   void BeginAt(Micros time);
   // The flows of its last message found no room. That spoils the spans which they could be of.
@@ -112,7 +125,6 @@ class Exporter {
   std::optional<std::string> TakeChangedMemory();
   // Before the last call of Maintain: nothing is put off any longer.
   void Settle();
-  bool has_waiting_sets() const;
 
   const std::string& address() const { return labels_.begin()->second; }
   Micros delay() const { return delay_; }
@@ -175,7 +187,13 @@ class Exporter {
   uint64_t new_flows_ = 0;
   uint64_t new_untimed_flows_ = 0;
   Micros last_untimed_ = 0;
+  size_t steps_ahead_ = 0;  // of the Assembler
+  // The collector's clock may be slow. A break at its time would then leave the true time's spans whole, so
+  // the next message makes another.
+  bool may_be_slow_ = false;
 };
+
+Micros LongestDelay(const std::deque<Exporter>& exporters);
 
 // In the order of the config. `recall`, if given, has each one's memory. Throws Error that names the field if
 // the config is wrong.

@@ -49,7 +49,7 @@ StartMarks Filer::MarksOf(const Half& half, HostId host) const {
 
 // What ended a day ago is of no use to the map.
 bool Filer::IsTooOld(const Half& half, HostId host) const {
-  return half.end < SpanStart(spans_.FirstOpen(host)) - kDay;
+  return half.end < DayBefore(SpanStart(spans_.FirstOpen(host)));
 }
 
 // A seal is final, so the record goes into a further piece of the first span that lacks it. If that is long
@@ -127,9 +127,9 @@ void Filer::AddWithoutData(const Half& half, const Placed& placed) {
 
 // For a client's record of a handshake that failed, or may have.
 void Filer::AddAttempt(const Flow& flow, const Half& half, const Placed& placed, Micros now) {
-  const Micros start = half.start < now - kDay ? half.end : half.start;
+  const Micros start = half.start < DayBefore(now) ? half.end : half.start;
   const SpanId span = SpanOf(start);
-  if (half.end < now - kDay) return Count(half.exporter, Drop::kTooOld);
+  if (half.end < DayBefore(now)) return Count(half.exporter, Drop::kTooOld);
   const bool resent = Refused(flow) && attempts_.Continues(half, placed.ends);
   if (((flow.tcp_flags | flow.reverse_tcp_flags.value_or(0)) & TH_RST) != 0)
     attempts_.NoteReset(placed.ends, half.end);

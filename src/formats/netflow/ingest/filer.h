@@ -34,6 +34,10 @@ class Filer {
 
   // Forgets the connections of which no more can come. `delay` is the longest of any exporter.
   void Prune(Micros now, Micros delay);
+  // A clock that has stepped forward may be wrong, so the step makes no record too old.
+  void NoteStep(Micros step) { stepped_ += step; }
+
+  Parts& parts() { return parts_; }
 
  private:
   uint8_t WatcherOf(HostId host, size_t exporter) const;
@@ -47,6 +51,7 @@ class Filer {
   bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
   bool AddStart(const Half& half, const Placed& placed);
   bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last);
+  Micros DayBefore(Micros time) const { return time - std::max<Micros>(stepped_, 0) - kDay; }
   bool IsTooOld(const Half& half, HostId host) const;
   bool KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start);
   void Count(size_t exporter, Drop cause) { exporters_[exporter].Count(cause); }
@@ -57,6 +62,7 @@ class Filer {
   OpenSpans& spans_;
   Parts parts_;
   Resets resets_;
+  Micros stepped_ = 0;
 };
 
 }  // namespace ripplemap::netflow

@@ -4,7 +4,6 @@
 
 #include "formats/records/codec.h"
 #include "formats/records/export_boot.h"
-#include "formats/records/intake_host.h"
 
 namespace ripplemap::netflow {
 namespace {
@@ -12,29 +11,67 @@ namespace {
 constexpr size_t kBatchBytes = kMaxBatchBytes / 4;
 // Shorter parts share a batch, since its name and checksums take about 100 bytes for the whole retention.
 constexpr size_t kSharedBytes = 4096;
+// Of the places for a run's pieces in one span, waiting sets may take this many.
+constexpr uint64_t kMostPiecesForSets = ~kBitsOfRun / 4;
 
 }  // namespace
-
-std::string EncodeIntakeBatch(const IntakeBatch& batch, std::string content, bool last) {
-  return EncodeBatch({.header = {.piece = {batch.span, std::string(kIntakeHost), batch.boot},
-                                 .index = batch.index,
-                                 .source = Source::kExporter,
-                                 .seal = last ? std::optional(Seal()) : std::nullopt},
-                      .notes = std::move(content)});
-}
 
 Intake::Intake(const pb::FlowExports& config, std::deque<Exporter>& exporters, Shelf& shelf, uint64_t run,
                Micros now, Sink sink)
     : exporters_(exporters),
       shelf_(shelf),
       sink_(std::move(sink)),
-      judged_before_(SpanOf(now)),
+      config_(config),
+      copier_(exporters),
+      checkpoint_{.judged_before = SpanOf(now)},
+      time_(now),
+      first_span_(SpanOf(now)),
       next_{.span = SpanOf(now), .boot = run & kBitsOfRun} {
-  note_.set_format(kNoteFormat);
-  *note_.mutable_config() = config;
+  shelf_.NoteTime(now);
+}
+
+void Intake::NoteJudged(const Checkpoint& checkpoint) {
+  const absl::MutexLock lock(&mutex_);
+  for (size_t step = std::exchange(checkpoint_, checkpoint).steps; step < checkpoint.steps; ++step) {
+    sink_(std::make_shared<const std::string>(EncodeEndOfRun(ended_runs_[0].boot, ended_runs_[0].span)));
+    ended_runs_.pop_front();
+  }
+}
+
+void Intake::NoteServers(KnownServers& servers) {
+  const absl::MutexLock lock(&mutex_);
+  servers.TakeNews(servers_);
+}
+
+void Intake::FollowClock(Micros now) {
+  if (std::abs(now - time_) <= kLongestPause) {
+    time_ = std::max(time_, now);
+    return;
+  }
+  Flush(time_);
+  Send("", /*last=*/true);
+  {
+    const absl::MutexLock lock(&mutex_);
+    ended_runs_.push_back(next_);
+  }
+  const uint64_t run = next_.boot & kBitsOfRun;
+  next_ = {SpanOf(now), WithBitsOf(run, kBitsOfProcess, run + ~kBitsOfRun + 1)};
+  first_span_ = next_.span;
+  ++steps_;
+  for (Exporter& exporter : exporters_) exporter.NoteStep(time_, now);
+  shelf_.NoteStep({std::exchange(time_, now), now});
+}
+
+void Intake::Inherit(const Legacy& legacy, Micros now) {
+  FollowClock(now);
+  for (const auto& [key, set] : legacy.waiting_sets) {
+    exporters_[key.first].Adopt(set, flows_);
+    for (const Flow& flow : flows_) Add(key.first, flow, now);
+  }
 }
 
 void Intake::Receive(size_t exporter, Session session, std::string_view message, Micros now, bool has_room) {
+  FollowClock(now);
   exporters_[exporter].Receive(session, message, now, flows_);
   if (!has_room && !flows_.empty()) return exporters_[exporter].NoteDropped(flows_.size(), now);
   for (const Flow& flow : flows_) Add(exporter, flow, now);
@@ -56,23 +93,38 @@ void Intake::Add(size_t exporter, const Flow& flow, Micros now) {
   if (rows.bytes() >= kBatchBytes) SendRows(std::array{rows.Take(due)}, now);
 }
 
+// The flows that arrived by `stored_until` must be stored.
+pb::IntakeNote Intake::TakeNote(Micros now, Micros stored_until) {
+  pb::IntakeNote note;
+  note.set_format(kNoteFormat);
+  for (int i = 0; i < config_.exporters_size(); ++i) {
+    config_.mutable_exporters(i)->set_delay_seconds((exporters_[i].delay() + kSecond - 1) / kSecond);
+    if (exporters_[i].shows_answers()) note.add_showing_answers(i);
+  }
+  *note.mutable_config() = config_;
+  copier_.Fill(note, now, stored_until);
+
+  absl::ReleasableMutexLock lock(&mutex_);
+  note.mutable_servers()->Swap(&servers_);
+  const Checkpoint checkpoint = checkpoint_;
+  lock.Release();
+  note.set_judged_before(first_span_);
+  if (checkpoint.steps != steps_) return note;
+  note.set_judged_before(std::min(checkpoint.judged_before, next_.span));
+  note.set_sealed_before(checkpoint.sealed_before);
+  note.set_assembled_until_us(checkpoint.assembled_until);
+  return note;
+}
+
 // No flow goes into a piece of a span before its arrival.
-void Intake::OpenPiece(Micros now) {
-  const uint64_t run = next_.boot & kBitsOfRun;
-  const IntakeBatch next =
-      now < SpanStart(next_.span) - kMinute
-          ? IntakeBatch{SpanOf(now), WithBitsOf(run, kBitsOfProcess, run + ~kBitsOfRun + 1)}
-      : SpanOf(now) > next_.span            ? IntakeBatch{SpanOf(now), run}
-      : next_.index == kMaxPieceBatches - 1 ? IntakeBatch{next_.span, next_.boot + 1}
-                                            : next_;
+void Intake::OpenPiece(Micros now, bool another) {
+  const bool ends = next_.index == kMaxPieceBatches - 1 || (another && next_.index > 0);
+  const IntakeBatch next = SpanOf(now) > next_.span ? IntakeBatch{SpanOf(now), next_.boot & kBitsOfRun}
+                           : ends                   ? IntakeBatch{next_.span, next_.boot + 1}
+                                                    : next_;
   if (next != next_ && next_.index > 0) Send("", /*last=*/true);
   next_ = next;
-  if (next_.index > 0) return;
-  note_.set_judged_before(std::min(judged_before_.load(), next_.span));
-  for (int i = 0; i < note_.config().exporters_size(); ++i)
-    note_.mutable_config()->mutable_exporters(i)->set_delay_seconds((exporters_[i].delay() + kSecond - 1) /
-                                                                    kSecond);
-  Send(note_.SerializeAsString());
+  if (next_.index == 0) Send(TakeNote(now, now - kSpanLength).SerializeAsString());
 }
 
 std::shared_ptr<const std::string> Intake::Send(std::string content, bool last) {
@@ -89,8 +141,8 @@ void Intake::SendRows(std::span<const std::string> parts, Micros now) {
   shelf_.Put(batch, parts, Send(JoinFlowRows(parts)));
 }
 
-void Intake::Advance(Micros now) {
-  OpenPiece(now);
+void Intake::Flush(Micros now) {
+  OpenPiece(now, (next_.boot & ~kBitsOfRun) < kMostPiecesForSets && copier_.IsDue(now));
   std::erase_if(rows_, [](const auto& entry) { return entry.second.flows() == 0; });
   std::vector<std::string> shared;
   size_t shared_bytes = 0;
@@ -103,20 +155,29 @@ void Intake::Advance(Micros now) {
     }
   }
   SendRows(shared, now);
+}
+
+void Intake::Advance(Micros now) {
+  FollowClock(now);
+  Flush(now);
   const bool maintains = std::abs(now - maintained_at_) >= kSecond;
   if (maintains) maintained_at_ = now;
   for (Exporter& exporter : exporters_) {
     exporter.CountLosses(now);
     if (maintains) exporter.Maintain(now);
   }
+  shelf_.NoteTime(now);
 }
 
-IntakeBatch Intake::Close(Micros now) {
+void Intake::Close(Micros now) {
   for (Exporter& exporter : exporters_) exporter.Settle();
   maintained_at_ = 0;
   Advance(now);
   Send("", /*last=*/true);
-  return next_;
+}
+
+void Intake::End() {
+  sink_(std::make_shared<const std::string>(EncodeEndOfRun(next_.boot, next_.span, TakeNote(time_, time_))));
 }
 
 }  // namespace ripplemap::netflow

@@ -25,11 +25,12 @@ class MemoryIntake final : public IntakeStore {
   std::optional<std::string> Read(const IntakeBatch& batch) override {
     if (out_of_reach) throw Error("out of reach");
     const auto found = batches.find(batch);
-    return found == batches.end() ? std::nullopt : std::optional(found->second);
+    return found == batches.end() || batch == unfound ? std::nullopt : std::optional(found->second);
   }
 
   std::map<IntakeBatch, std::string> batches;
   bool out_of_reach = false;
+  std::optional<IntakeBatch> unfound;  // it is listed all the same
 };
 
 }  // namespace ripplemap::netflow

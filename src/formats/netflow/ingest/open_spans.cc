@@ -81,7 +81,7 @@ void OpenSpans::SealDue(Micros time) {
   for (HostId id = 0; id < hosts_.size(); ++id) {
     Host& host = hosts_[id];
     if (placement_->WatchersOf(id).empty() || SpanOf(time) - host.first_open > kMaxOpenSpans) {
-      // It has lost its exporters, or the clock has jumped.
+      // It has lost its exporters, or a long time was passed over.
       SealWaiting(id, time);
       host = {.first_open = std::max(host.first_open, SpanOf(time) + 1), .first_watched = host.first_watched};
       continue;

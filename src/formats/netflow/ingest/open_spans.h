@@ -35,7 +35,7 @@ class OpenSpans {
   SpanId FirstOpen(HostId id) const { return hosts_[id].first_open; }
   // Of all hosts.
   SpanId FirstOpen() const;
-  // Null if the span is sealed, or is far ahead since the clock has just jumped.
+  // Null if the span is sealed, or is far ahead since a long time was just passed over.
   SpanRecords* RecordsOf(HostId id, SpanId span) {
     Host& host = hosts_[id];
     const SpanId position = span - host.first_open;

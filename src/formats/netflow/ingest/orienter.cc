@@ -11,8 +11,6 @@ namespace {
 
 constexpr Micros kLongestHandshake = 3 * kSecond;
 constexpr size_t kLeastClients = 3;  // a client's port may be used again for a second server
-constexpr size_t kMaxServers = 1 << 20;
-constexpr Micros kServerMemory = kHour;
 
 }  // namespace
 
@@ -67,14 +65,14 @@ void Orienter::Decide(Micros now, bool all, const Sink& sink) {
     if (initiator == Initiator::kUnknown) initiator = ByKnownServers(route);
     if (initiator == Initiator::kUnknown) initiator = by_partners(route);
     if (initiator == Initiator::kUnknown && !all && now < waiting.until) return false;
-    if (initiator != Initiator::kUnknown && servers_.size() < kMaxServers)
-      servers_[initiator == Initiator::kSource ? route.second : route.first] = now;
+    if (initiator != Initiator::kUnknown)
+      servers_.Note(initiator == Initiator::kSource ? route.second : route.first, now);
     sink(waiting, initiator);
     return true;
   });
   if (std::abs(now - pruned_at_) < kMinute) return;
   pruned_at_ = now;
-  absl::erase_if(servers_, [&](const auto& server) { return now - server.second > kServerMemory; });
+  servers_.ForgetOld(now);
 }
 
 }  // namespace ripplemap::netflow

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <vector>
 
-#include "engine/catalog/catalog.h"
 #include "formats/netflow/decode/flow.h"
+#include "formats/netflow/ingest/known_servers.h"
 
 namespace ripplemap::netflow {
 
@@ -35,15 +33,17 @@ class Orienter {
   // `all`, none can wait.
   void Decide(Micros now, bool all, const Sink& sink);
 
+  KnownServers& servers() { return servers_; }
+
  private:
-  using Socket = std::pair<size_t, Destination>;  // as one exporter sees it
-  using Route = std::pair<Socket, Socket>;        // from and to
+  using Socket = KnownServers::Socket;
+  using Route = std::pair<Socket, Socket>;  // from and to
 
   static Route RouteOf(const Waiting& waiting);
   Initiator ByKnownServers(const Route& route) const;
 
   std::vector<Waiting> waiting_;
-  absl::flat_hash_map<Socket, Micros> servers_;  // when each was last seen
+  KnownServers servers_;
   Micros pruned_at_ = 0;
 };
 

@@ -41,6 +41,12 @@ Parts::Part Parts::Add(const Half& half, const Endpoints& ends, Micros delay) {
   return {Kind::kLater, half.start};
 }
 
+void Parts::Merge(const Parts& earlier) {
+  for (const auto& entry : earlier.unfinished_) {
+    if (!full()) unfinished_.insert(entry);
+  }
+}
+
 void Parts::Prune(Micros now, Micros delay) {
   absl::erase_if(unfinished_, [&](const auto& entry) {
     const Known& known = entry.second;

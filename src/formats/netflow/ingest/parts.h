@@ -30,6 +30,8 @@ class Parts {
   // Whether it has no room for another connection, whose later parts would then pass for starts.
   bool full() const { return unfinished_.size() >= kMaxUnfinished; }
   void Prune(Micros now, Micros delay);
+  // Adds the connections of an earlier run that it lacks, as far as there is room.
+  void Merge(const Parts& earlier);
 
  private:
   struct Known {

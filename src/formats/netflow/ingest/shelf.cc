@@ -23,7 +23,8 @@ void Shelf::Put(const IntakeBatch& batch, std::span<const std::string> parts,
   for (size_t part = 0; part < parts.size(); ++part) {
     const FlowRowsHead head = ReadFlowRowsHead(parts[part]);
     const bool keeps = part + 1 == parts.size() && kept_bytes_ + bytes->size() <= max_kept_bytes_;
-    entries_.emplace(head.due, Entry{batch, part, head.flows, bytes, keeps ? bytes : nullptr});
+    entries_.emplace(std::pair(passed_steps_ + steps_.size(), head.due),
+                     Entry{batch, part, head.flows, bytes, keeps ? bytes : nullptr});
     if (keeps) kept_bytes_ += bytes->size();
     flows_ += head.flows;
   }
@@ -32,7 +33,7 @@ void Shelf::Put(const IntakeBatch& batch, std::span<const std::string> parts,
 std::optional<Shelf::Taken> Shelf::Take(SpanId span) {
   absl::ReleasableMutexLock finding(&mutex_);
   const auto first = entries_.begin();
-  if (first == entries_.end() || first->first > span) return std::nullopt;
+  if (first == entries_.end() || first->first > std::pair(passed_steps_, span)) return std::nullopt;
   finding.Release();
   const Entry& entry = first->second;
   const std::shared_ptr<const std::string> bytes = entry.bytes.lock();
@@ -49,7 +50,38 @@ std::optional<Shelf::Taken> Shelf::Take(SpanId span) {
 
 std::optional<SpanId> Shelf::FirstDue() const {
   const absl::MutexLock lock(&mutex_);
-  return entries_.empty() ? std::nullopt : std::optional(entries_.begin()->first);
+  if (entries_.empty() || entries_.begin()->first.first > passed_steps_) return std::nullopt;
+  return entries_.begin()->first.second;
+}
+
+void Shelf::NoteTime(Micros time) {
+  const absl::MutexLock lock(&mutex_);
+  time_ = time;
+}
+
+Micros Shelf::time() const {
+  const absl::MutexLock lock(&mutex_);
+  return time_;
+}
+
+void Shelf::NoteStep(Step step) {
+  const absl::MutexLock lock(&mutex_);
+  steps_.push_back(step);
+  time_ = step.to;
+}
+
+bool Shelf::has_step() const {
+  const absl::MutexLock lock(&mutex_);
+  return !steps_.empty();
+}
+
+std::optional<Shelf::Step> Shelf::PassStep() {
+  const absl::MutexLock lock(&mutex_);
+  if (steps_.empty()) return std::nullopt;
+  const Step step = steps_.front();
+  steps_.pop_front();
+  ++passed_steps_;
+  return step;
 }
 
 size_t Shelf::flows() const {

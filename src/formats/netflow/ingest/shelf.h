@@ -3,6 +3,7 @@
 #include <absl/base/thread_annotations.h>
 #include <absl/synchronization/mutex.h>
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -42,6 +43,9 @@ std::vector<std::string> SplitFlowRows(const std::string& content);
 // The batches of flows that wait for their turn to be judged. It keeps their bytes only up to a limit, and
 // reads the others back from the site, so a long delay costs no memory. One thread may put while another
 // takes.
+//
+// Times from the two sides of a step of the clock can't be compared. So what is put after a step is out of
+// the taker's view until it has passed that step.
 class Shelf {
  public:
   static constexpr size_t kMaxKeptBytes = 128 * kMebibyte;
@@ -50,6 +54,11 @@ class Shelf {
   struct Taken {
     size_t flows = 0;
     std::optional<std::string> rows;  // nothing if the site has lost them
+  };
+
+  struct Step {
+    Micros from = 0;
+    Micros to = 0;
   };
 
   // `store` must outlive it.
@@ -63,6 +72,15 @@ class Shelf {
   // The first part that is due in `span` or earlier. Those that are due together come in the order in which
   // they were put. If it throws Error, the part stays.
   std::optional<Taken> Take(SpanId span);
+
+  // All the flows that had arrived by `time` have been put.
+  void NoteTime(Micros time);
+  Micros time() const;
+  // It changes the time too.
+  void NoteStep(Step step);
+  bool has_step() const;
+  // Only once nothing is due any more. Returns the step, if there is one.
+  std::optional<Step> PassStep();
 
   std::optional<SpanId> FirstDue() const;
   size_t flows() const;
@@ -80,7 +98,11 @@ class Shelf {
   IntakeStore& store_;
   const size_t max_kept_bytes_;
   mutable absl::Mutex mutex_;
-  std::multimap<SpanId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  // By the number of steps before it, and the span in which it is due.
+  std::multimap<std::pair<size_t, SpanId>, Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Step> steps_ ABSL_GUARDED_BY(mutex_);  // that the taker has not passed
+  size_t passed_steps_ ABSL_GUARDED_BY(mutex_) = 0;
+  Micros time_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t kept_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t flows_ ABSL_GUARDED_BY(mutex_) = 0;
 };

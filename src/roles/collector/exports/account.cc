@@ -56,7 +56,7 @@ Account::Files Account::Describe(std::deque<Exporter>& exporters, bool thorough,
     exporter.AddPlaces(*account.mutable_places());
     // A new TCP connection numbers afresh, so nothing would tell how much had come after the last save.
     if (goes_on && exporter.SendsOverTcp()) ++(*account.mutable_untold())[Drops::NameOf(Drop::kGapAtCrash)];
-    if (!thorough && (!exporter.has_waiting_sets() || ++memories > kMostMemoriesEachRound)) continue;
+    if (!thorough && (!exporter.waiting_since() || ++memories > kMostMemoriesEachRound)) continue;
     if (const std::optional<std::string> memory = exporter.TakeChangedMemory())
       files[folder_ / exporter.address()] = Framed(*memory);
   }

@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 
 #include "formats/netflow/ingest/ended_run.h"
-#include "formats/netflow/ingest/intake.h"
 #include "formats/records/export_boot.h"
 #include "formats/records/intake_host.h"
 
@@ -13,6 +12,8 @@ namespace {
 constexpr SpanId kMinuteSpans = kMinute / kSpanLength;
 // The file is saved this seldom, and stays this far behind for the sake of batches on their way.
 constexpr SpanId kSpansBetweenSaves = 10 * kMinuteSpans;
+// A run that goes on stores a batch in each span.
+constexpr Micros kOddSilence = kSpanLength + 2 * kSecond;
 
 }  // namespace
 
@@ -38,16 +39,33 @@ SpanId EndedRuns::Search(SpanId minute) {
   return inventory.next_span();
 }
 
+bool EndedRuns::HasBeenSilent(uint64_t id, const Run& run, Micros time) const {
+  return ((id ^ own_run_) & kBitsOfLog) == 0 || parts_.clock.Steady() - run.heard_at >= time;
+}
+
+void EndedRuns::Examine(uint64_t id, Run& run) {
+  if (!HasBeenSilent(id, run, std::min(kOddSilence, patience_))) return;
+  // Its copies may go to other collectors now.
+  if (const SpanId last = netflow::LastSpanOfRun(parts_.site, id, run.last); last > run.last)
+    run = {last, parts_.clock.Steady()};
+  if (!HasBeenSilent(id, run, std::min(kOddSilence, patience_))) return;
+  run.unjudged = netflow::FirstUnjudgedSpan(parts_.site, id, run.last);
+  run.finished = !run.unjudged;
+}
+
 void EndedRuns::Finish(uint64_t id, Run& run) {
-  const bool own = ((id ^ own_run_) & kBitsOfLog) == 0;
-  if (run.finished || (!own && parts_.clock.Steady() - run.heard_at < patience_)) return;
-  const SpanId known = std::exchange(run.last, netflow::LastSpanOfRun(parts_.site, id, run.last));
-  if (!own && run.last > known) {
-    run.heard_at = parts_.clock.Steady();  // its copies go to other collectors now
-    return;
-  }
+  if (!run.unjudged || !HasBeenSilent(id, run, patience_)) return;
   parts_.finish(id, run.last);
+  run.unjudged.reset();
   run.finished = true;
+}
+
+void EndedRuns::Report() const {
+  std::optional<SpanId> first;
+  for (const auto& [id, run] : runs_) {
+    if (run.unjudged) first = std::min(first.value_or(kMaxSpan), *run.unjudged);
+  }
+  parts_.report(first);
 }
 
 void EndedRuns::Step() {
@@ -61,14 +79,18 @@ void EndedRuns::Step() {
   searched_at_ = now;
 
   std::string failure;
-  const SpanId span = SpanOf(parts_.clock.Now());
-  SpanId first_unfinished = span - kSpansBetweenSaves;
-  for (auto& [id, run] : runs_) {
-    try {
-      Finish(id, run);
-    } catch (const Error& error) {
-      failure = error.what();
+  for (const auto job : {&EndedRuns::Examine, &EndedRuns::Finish}) {
+    for (auto& [id, run] : runs_) {
+      try {
+        if (!run.finished) (this->*job)(id, run);
+      } catch (const std::exception& error) {
+        failure = error.what();  // one run must not hold up the others
+      }
     }
+    Report();
+  }
+  SpanId first_unfinished = SpanOf(parts_.clock.Now()) - kSpansBetweenSaves;
+  for (const auto& [id, run] : runs_) {
     if (!run.finished) first_unfinished = std::min(first_unfinished, run.last);
   }
   std::erase_if(runs_, [&](const auto& entry) {

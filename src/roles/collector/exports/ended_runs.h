@@ -23,6 +23,8 @@ class EndedRuns {
     std::function<pb::Inventory(const pb::ListRequest&)> list_own;  // as BatchStore::List
     netflow::IntakeStore& site;
     std::function<void(uint64_t run, SpanId last)> finish;  // as netflow::FinishRun
+    // Gets the first span whose flows wait in a run that has fallen silent, or nothing if there is none.
+    std::function<void(std::optional<SpanId>)> report = [](std::optional<SpanId>) {};
   };
 
   // `file` keeps the span before which the disk has no unfinished run.
@@ -37,12 +39,16 @@ class EndedRuns {
     SpanId last = -1;
     Micros heard_at = 0;  // by the steady clock
     bool finished = false;
+    std::optional<SpanId> unjudged;  // once it has fallen silent
   };
 
   SpanId LoadFirstUnfinished() const;
   // Returns the next span in which the disk may have any batch.
   SpanId Search(SpanId minute);
+  bool HasBeenSilent(uint64_t id, const Run& run, Micros time) const;
+  void Examine(uint64_t id, Run& run);
   void Finish(uint64_t id, Run& run);
+  void Report() const;
 
   const Parts parts_;
   const DurableFile file_;

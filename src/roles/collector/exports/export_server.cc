@@ -1,6 +1,5 @@
 #include "roles/collector/exports/export_server.h"
 
-#include "formats/netflow/ingest/ended_run.h"
 #include "formats/records/codec.h"
 #include "plumbing/base/log.h"
 #include "roles/collector/exports/upgrade/old_exports.h"
@@ -51,7 +50,7 @@ ExportServer::ExportServer(const pb::FlowExports& config, const std::filesystem:
                   }},
                  parts.collector_ports, parts.run, clock_.Now()),
       receiver_(std::in_place, config.listen(), AddressesIn(config), clock_, metrics_, drops_),
-      taken_until_(assembler_.time()),
+      inherits_until_(clock_.Steady() + parts.legacy_patience),
       assembled_until_(assembler_.time()),
       converted_(TakeInUndecided(folder, AddressesIn(config), intake_, drops_, clock_.Now())) {
   intake_.Advance(clock_.Now());
@@ -88,6 +87,26 @@ void ExportServer::ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros
   confirmed_at_ = time;
 }
 
+void ExportServer::Inherit(std::vector<Legacy> legacies, bool whole) {
+  const absl::MutexLock lock(&mutex_);
+  for (Legacy& legacy : legacies)
+    for_intake_.push_back(for_assembler_.emplace_back(std::make_shared<const Legacy>(std::move(legacy))));
+  if (whole) inherits_until_ = 0;
+}
+
+Micros ExportServer::Lag() const { return std::max<Micros>(clock_.Now() - assembled_until_, 0); }
+
+std::optional<SpanId> ExportServer::FirstOverdueSpan() const {
+  std::optional<Micros> since;
+  if (Lag() > kLongestLag) since = assembled_until_;
+  for (const Exporter& exporter : exporters_) {
+    if (const std::optional<Micros> sent = exporter.waiting_since())
+      since = std::min(since.value_or(*sent), *sent);
+  }
+  if (!since) return std::nullopt;
+  return SpanOf(*since - LongestDelay(exporters_)) - 1;
+}
+
 std::vector<std::string> ExportServer::ExportedHosts() {
   const absl::MutexLock lock(&mutex_);
   return exported_hosts_;
@@ -102,44 +121,62 @@ void ExportServer::TakeMessages() {
     if (i + 1 < entries.size()) Prefetch(entries[i + 1].message);
     const Arrivals::Entry& entry = entries[i];
     if (entry.opens_session || entry.ends_session) exporters_[entry.exporter].EndSession(entry.session);
-    if (!entry.ends_session)
-      intake_.Receive(entry.exporter, entry.session, entry.message, entry.time, has_room);
+    if (entry.ends_session) continue;
+    // The clock may have stepped since it came, and the intake must see that step only once.
+    const Micros time = std::abs(now - entry.time) < kLongestPause / 2 ? entry.time : now;
+    intake_.Receive(entry.exporter, entry.session, entry.message, time, has_room);
   }
+  absl::ReleasableMutexLock lock(&mutex_);
+  const auto legacies = std::exchange(for_intake_, {});
+  lock.Release();
+  for (const auto& legacy : legacies) intake_.Inherit(*legacy, now);
   intake_.Advance(now);
-  taken_until_ = now;
 }
 
 void ExportServer::NoteAccount() {
   if (flows_->on_disk() < described_after_) return;
   account_.Note(std::move(described_));
   saving_->Wake();
-  const bool thorough = std::abs(taken_until_ - described_all_at_) >= kSecond;
-  if (thorough) described_all_at_ = taken_until_;
+  const Micros now = shelf_.time();
+  const bool thorough = std::abs(now - described_all_at_) >= kSecond;
+  if (thorough) described_all_at_ = now;
   described_ = account_.Describe(exporters_, thorough);
   described_after_ = flows_->sent();
 }
 
-void ExportServer::TakeCatalog() {
+// Returns whether the assembler has what it needs in order to judge.
+bool ExportServer::TakeNews() {
   absl::ReleasableMutexLock lock(&mutex_);
   std::shared_ptr<const Catalog> catalog = std::move(new_catalog_);
+  if (confirmed_at_ > clock_.Now()) confirmed_at_ = 0;  // the clock was set back
   const Micros confirmed_at = confirmed_at_;
+  const auto legacies = std::exchange(for_assembler_, {});
+  const bool has_inherited = clock_.Steady() >= inherits_until_;
   lock.Release();
   if (catalog) assembler_.SetCatalog(std::move(catalog), clock_.Now());
   assembler_.ConfirmCatalog(confirmed_at);
+  for (const auto& legacy : legacies) assembler_.Inherit(*legacy);
+  return has_inherited && assembler_.has_catalog();
+}
+
+void ExportServer::NoteJudged() {
+  intake_.NoteServers(assembler_.servers());
+  if (pieces_->empty()) intake_.NoteJudged(assembler_.checkpoint());
 }
 
 void ExportServer::Assemble(const std::stop_token& stop) {
   do {
-    TakeCatalog();
+    const bool can_judge = TakeNews();
     std::vector<std::string> hosts = assembler_.ExportedHosts(clock_.Now());
     {
       const absl::MutexLock noting(&mutex_);
       exported_hosts_ = std::move(hosts);
     }
 
-    const Micros until = taken_until_;
-    if (!assembler_.has_catalog() || !pieces_->empty()) return;
-    intake_.NoteJudged(assembler_.JudgedBefore());
+    const Micros until = shelf_.time();
+    // Queries can read a piece that has only one copy, and the flows stay until it has two.
+    if (!can_judge || pieces_->full() || !(pieces_->empty() || pieces_->alone())) return;
+    NoteJudged();
     if (until / kSecond == assembler_.time() / kSecond) return;
     try {
       assembler_.Advance(until);
@@ -162,7 +199,7 @@ void ExportServer::Watch() {
   drops_.Publish(now);
   const bool overflows = overflowed_at_ && std::abs(now - *overflowed_at_) < kOverloadShownFor;
   metrics_.SetProblem("overload", overflows ? "exports come faster than it can decode or store them" : "");
-  const Micros lag = std::max<Micros>(now - assembled_until_, 0);
+  const Micros lag = Lag();
   metrics_.Gauge("export_lag_seconds", "How far the sealing of exported spans is behind their delay.")
       .Set(static_cast<double>(lag) / kSecond);
   metrics_.Gauge("export_waiting_flows", "Flow records that are stored, and wait for their delay to pass.")
@@ -184,14 +221,16 @@ void ExportServer::Close() {
   TakeMessages();
   receiver_->CountOverflows();
   receiver_.reset();
-  const IntakeBatch last = intake_.Close(clock_.Now());
-  TakeCatalog();
+  intake_.Close(clock_.Now());
+  const bool can_judge = TakeNews();
   try {
     bool judged = false;
-    while (!judged && assembler_.has_catalog() && SystemClock().Steady() < deadline && is_stored(*pieces_))
+    while (!judged && can_judge && SystemClock().Steady() < deadline && is_stored(*pieces_))
       judged = !assembler_.FinishSome();
-    if (judged && is_stored(*pieces_))
-      flows_->Send(std::make_shared<const std::string>(EncodeEndOfRun(last.boot, last.span)));
+    if (judged && is_stored(*pieces_)) {
+      NoteJudged();
+      intake_.End();
+    }
   } catch (const Error& error) {
     LogWarning("exported flows are left for the next start to judge", {{"cause", error.what()}});
   }

@@ -2,8 +2,8 @@
 //
 // - The receiver empties the sockets.
 // - The intake decodes the messages, and has the flows stored on two machines. It touches no disk itself.
-// - The assembler reads them back when they are due, and has the hosts' pieces stored. If it is short of CPU,
-//   a catalog or a peer, it only falls behind.
+// - The assembler reads them back when they are due, and has the hosts' pieces stored. If it is short of CPU
+//   or a catalog, it only falls behind. Without a peer it goes on for as long as its outbox has room.
 // - The account's thread saves what the next run needs.
 //
 // Each queue between them is bounded in bytes. Whatever overflows is counted, and a fifth thread, which does
@@ -38,6 +38,8 @@ class ExportServer {
     IntakeStore& store;
     std::set<uint16_t> collector_ports;
     uint64_t run;  // as in Intake
+    // For so long it judges no flow, unless Inherit says that the legacies are whole.
+    Micros legacy_patience = 0;
   };
 
   // Throws Unreadable, or Error that names the field, if it can't start.
@@ -48,6 +50,10 @@ class ExportServer {
 
   // Any thread may call these. `catalog` was the newest at `time`, and is null if it has not changed.
   void ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros time);
+  // `whole` says that the earlier runs have left no more.
+  void Inherit(std::vector<Legacy> legacies, bool whole);
+  // As CollectorState.unlisted_exports_span.
+  std::optional<SpanId> FirstOverdueSpan() const;
   // As in Assembler.
   std::vector<std::string> ExportedHosts();
   Account& account() { return account_; }
@@ -55,7 +61,9 @@ class ExportServer {
  private:
   void TakeMessages();
   void NoteAccount();
-  void TakeCatalog();
+  bool TakeNews();
+  void NoteJudged();
+  Micros Lag() const;
   void Assemble(const std::stop_token& stop);
   void RemoveConverted();
   void Watch();
@@ -77,8 +85,10 @@ class ExportServer {
   std::shared_ptr<const Catalog> new_catalog_ ABSL_GUARDED_BY(mutex_);
   Micros confirmed_at_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<std::string> exported_hosts_ ABSL_GUARDED_BY(mutex_);
-  std::atomic<Micros> taken_until_;      // the time of the intake
-  std::atomic<Micros> assembled_until_;  // and of the assembler
+  std::vector<std::shared_ptr<const Legacy>> for_intake_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::shared_ptr<const Legacy>> for_assembler_ ABSL_GUARDED_BY(mutex_);
+  Micros inherits_until_ ABSL_GUARDED_BY(mutex_);  // by the steady clock
+  std::atomic<Micros> assembled_until_;
 
   // The intake's thread's. The account must not be ahead of the disks, or a crash would go uncounted.
   Arrivals arrivals_;

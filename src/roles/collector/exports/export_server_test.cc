@@ -33,25 +33,26 @@ class Exporting : public testing::Test {
     return std::bind_front(&Collector::Append, &site_.collector(position));
   }
 
-  void Start(const Outbox::Append& append) {
+  void Start(const Outbox::Append& append, uint32_t delay_seconds = 0) {
     pb::FlowExports config;
     ParseYaml(
         fmt::format("{{listen: '127.0.0.1:{}', exporters: [{{address: 127.0.0.1, hosts: [b]}}]}}", port_), "",
         config);
+    config.mutable_exporters(0)->set_delay_seconds(delay_seconds);
     server_.emplace(config, folder_.path(),
-                    ExportServer::Parts{SystemClock(), metrics_, drops_, append, own_intake_, {}, kRun});
+                    ExportServer::Parts{clock_, metrics_, drops_, append, own_intake_, {}, kRun});
   }
 
   void Send(uint16_t connections) {
     std::string records;
-    const std::string now = Bytes(SystemClock().Now() / kMillisecond, 8);
+    const std::string now = Bytes(clock_.Now() / kMillisecond, 8);
     for (uint16_t i = 0; i < connections; ++i) {
       records += Bytes(kA, 4) + Bytes(kB, 4) + Bytes(sent_ + i + 1, 2) + Bytes(80, 2) + Bytes(6, 1) +
                  Bytes(kWhole, 1) + now + now + Bytes(1, 4);
     }
     const std::string message = BuildMessage({.protocol = kIpfix,
                                               .sequence = std::exchange(sent_, sent_ + connections),
-                                              .export_time = SystemClock().Now()},
+                                              .export_time = clock_.Now()},
                                              TemplateSet(256, kFields) + Set(256, records));
     const sockaddr_in to{
         .sin_family = AF_INET, .sin_port = htons(port_), .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -80,12 +81,13 @@ class Exporting : public testing::Test {
     return 0;
   }
 
-  size_t Queried() {
+  size_t Queried(bool partial = false) {
     size_t flows = 0;
-    QueryFlows({{"site", links_}}, {.until = SpanStart(kMaxSpan)}, [&](const Batch& batch, bool) {
-      EXPECT_EQ(batch.header.piece.host, "b");
-      flows += batch.flows.size();
-    });
+    QueryFlows({{"site", links_}}, {.until = SpanStart(kMaxSpan), .partial = partial},
+               [&](const Batch& batch, bool) {
+                 EXPECT_EQ(batch.header.piece.host, "b");
+                 flows += batch.flows.size();
+               });
     return flows;
   }
 
@@ -102,7 +104,8 @@ class Exporting : public testing::Test {
         [&] { outbox->AwaitStored({}); }};
     ManualClock clock(SystemClock().Now());
     EndedRuns runs({clock, std::bind_front(&Collector::ListOwn, &site_.collector(position)), site,
-                    [&](uint64_t run, SpanId last) { flows += FinishRun(judge, run, last); }},
+                    [&](uint64_t run, SpanId last) { flows += FinishRun(judge, run, last); },
+                    std::bind_front(&Collector::ReportUnlistedExports, &site_.collector(position))},
                    files_.path() / std::to_string(position), own_run, /*patience=*/kMinute);
     runs.Step();
     clock.Advance(silence);
@@ -110,6 +113,7 @@ class Exporting : public testing::Test {
     return flows;
   }
 
+  SkewedClock clock_;
   const SpanId first_ = SpanOf(SystemClock().Now());
   const uint16_t port_ = FreePorts(1).front();
   const Descriptor sender_{socket(AF_INET, SOCK_DGRAM, 0)};
@@ -171,6 +175,40 @@ TEST_F(Exporting, WithoutAPeerTheOwnDiskKeepsTheFlowsForTheNextRun) {
   }));
   EXPECT_EQ(StepAt(0, kRun | ~kBitsOfLog, 0), 10);
   EXPECT_EQ(Queried(), 10);
+}
+
+TEST_F(Exporting, WithoutAPeerTheFlowsAreStillListedAfterTheirDelay) {
+  for (const size_t peer : {1, 2}) site_.Crash(peer);
+  ASSERT_TRUE(Eventually([&] { return site_.collector(0).State().alone(); }));
+  Start(AppendAt(0), /*delay_seconds=*/1);
+  server_->ConfirmCatalog(catalog_, SystemClock().Now());
+  for (const size_t flows : {10, 20}) {
+    Send(10);
+    EXPECT_TRUE(Eventually([&] {
+      clock_.skew += kSecond / 10;
+      return Queried(/*partial=*/true) == flows;
+    }));
+  }
+}
+
+TEST_F(Exporting, AQuerySaysThatStoredFlowsAreOverdueUntilAPeerHasJudgedThem) {
+  Start(AppendAt(0));
+  site_.disk(0).StallSyncs(true);
+  Send(10);
+  ASSERT_TRUE(Eventually([&] { return HeldBy({1, 2}) == 10; }));
+  clock_.skew += 30 * kSecond;  // it has had no catalog
+  EXPECT_LE(server_->FirstOverdueSpan().value_or(kMaxSpan), first_);
+  server_.reset();
+  site_.Crash(0);
+  const auto says_so = [&](Micros until) {
+    const FlowQueryReport report = QueryFlows({{"site", links_}}, {.until = until}, [](auto&&...) {});
+    return std::ranges::any_of(report.notes, [](const auto& note) { return note.starts_with("Exported"); });
+  };
+  EXPECT_EQ(StepAt(1, /*own_run=*/0, 10 * kSecond), 0);
+  EXPECT_TRUE(says_so(SpanStart(kMaxSpan)));
+  EXPECT_FALSE(says_so(SpanStart(first_) - kHour));
+  EXPECT_EQ(StepAt(1, /*own_run=*/0, kMinute), 10);
+  EXPECT_FALSE(says_so(SpanStart(kMaxSpan)));
 }
 
 TEST_F(Exporting, WhatNoDiskTookIsCountedOnceByTheNextRun) {

@@ -3,17 +3,14 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <xxhash.h>
 
-#include "formats/netflow/ingest/ended_run.h"
 #include "formats/records/export_boot.h"
-#include "plumbing/base/endpoint.h"
 #include "plumbing/base/log.h"
 #include "plumbing/base/stop_signal.h"
 #include "questions/client/control_client.h"
-#include "roles/collector/exports/ended_runs.h"
 #include "roles/collector/exports/export_server.h"
+#include "roles/collector/exports/leftovers.h"
 #include "roles/collector/exports/saved_message.h"
 #include "roles/collector/exports/site_intake.h"
-#include "roles/collector/exports/upgrade/old_exports.h"
 
 namespace ripplemap {
 namespace {
@@ -22,20 +19,11 @@ namespace fs = std::filesystem;
 
 constexpr Micros kRetryPeriod = kSecond;
 constexpr Micros kSearchPeriod = 2 * kSecond;
-// A run that goes on stores a batch in each span.
-constexpr Micros kLeastPatience = 3 * kSpanLength;
+// The earlier runs' flows are judged within this time, unless the site or the controllers are out of reach.
+constexpr Micros kLegacyPatience = 2 * kSpanLength;
 
 fs::path ExportersFolder(const Node& node) { return fs::path(node.config.data_dir()) / "exporters"; }
 fs::path CatalogFile(const Node& node) { return ExportersFolder(node) / "catalog.v1"; }
-
-std::set<uint16_t> CollectorPorts(const pb::Config& config) {
-  std::set<uint16_t> ports;
-  for (const pb::Peer& collector : config.collectors()) {
-    if (const std::optional<Endpoint> endpoint = Endpoint::Parse(collector.address()))
-      ports.insert(endpoint->port);
-  }
-  return ports;
-}
 
 // Records that it places are in incomplete spans until the controllers confirm it. Null if there is none.
 std::shared_ptr<const Catalog> SavedCatalog(const fs::path& file) {
@@ -72,67 +60,24 @@ void FollowCatalog(const Node& node, const std::shared_ptr<const Catalog>& saved
   } while (SleepFor(known ? netflow::Assembler::kCatalogPeriod : kRetryPeriod, node.stop));
 }
 
-// Stores what earlier releases, earlier runs and lost peers have left.
-class Leftovers {
+// Tells the collector the earliest span whose flows are overdue. Thread safe.
+class Overdue {
  public:
-  Leftovers(const Node& node, const ExportHost& host, uint64_t run, netflow::Drops& drops)
-      : node_(node),
-        drops_(drops),
-        outbox_(std::make_shared<Outbox>(host.append, node.metrics, kPart)),
-        site_(host.site, node.config.name()),
-        runs_({SystemClock(), host.list_own, site_, std::bind_front(&Leftovers::Finish, this)},
-              fs::path(node.config.data_dir()) / "unjudged.v1", run,
-              std::max(host.restore_after, kLeastPatience)) {}
+  enum Part : uint8_t { kOwnRun, kEndedRuns };
 
-  void Step(const std::stop_token& stop) {
-    stop_ = stop;
-    Try("exports from before the upgrade", [&] {
-      if (!converted_) netflow::StoreOldExports(node_.config.data_dir(), drops_, Sink(), AwaitStored());
-      converted_ = true;
-    });
-    Try(kPart, [&] { runs_.Step(); });
+  explicit Overdue(const ExportHost& host) : host_(host) {}
+
+  void Note(Part part, std::optional<SpanId> span) {
+    const absl::MutexLock lock(&mutex_);
+    spans_.at(part) = span.value_or(kMaxSpan);
+    const SpanId first = std::ranges::min(spans_);
+    host_.report_unlisted(first < kMaxSpan ? std::optional(first) : std::nullopt);
   }
 
  private:
-  static constexpr const char* kPart = "earlier exports";
-
-  void Try(const std::string& part, const std::function<void()>& job) {
-    try {
-      job();
-      node_.metrics.SetProblem(part, "");
-    } catch (const Error& error) {
-      if (!stop_.stop_requested()) node_.metrics.SetProblem(part, error.what());
-    }
-  }
-
-  PieceWriter::Sink Sink() {
-    return
-        [this](std::string batch) { outbox_->Send(std::make_shared<const std::string>(std::move(batch))); };
-  }
-  std::function<void()> AwaitStored() {
-    return [this] { outbox_->AwaitStored(stop_); };
-  }
-
-  void Finish(uint64_t run, SpanId last) {
-    const auto catalogs = [&] {
-      const pb::CatalogList list = ConnectToControllers(node_.config, node_.credentials)->GetRecentCatalogs();
-      return std::vector(list.catalogs().begin(), list.catalogs().end());
-    };
-    const auto await_room = [this] {
-      if (outbox_->full()) outbox_->AwaitStored(stop_);
-    };
-    const size_t flows = netflow::FinishRun(
-        {site_, catalogs, CollectorPorts(node_.config), Sink(), AwaitStored(), await_room}, run, last);
-    if (flows > 0) LogInfo("judged the exported flows that a collector left waiting", {{"flows", flows}});
-  }
-
-  const Node& node_;
-  netflow::Drops& drops_;
-  const std::shared_ptr<Outbox> outbox_;
-  SiteIntake site_;
-  EndedRuns runs_;
-  std::stop_token stop_;
-  bool converted_ = false;
+  const ExportHost& host_;
+  absl::Mutex mutex_;
+  std::array<SpanId, 2> spans_ ABSL_GUARDED_BY(mutex_) = {kMaxSpan, kMaxSpan};
 };
 
 }  // namespace
@@ -142,7 +87,8 @@ void ServeFlowExports(const Node& node, const ExportHost& host) {
   const uint64_t run = WithBitsOf(XXH3_64bits(name.data(), name.size()), kBitsOfLog, netflow::RandomBoot());
   const std::shared_ptr<const Catalog> saved = SavedCatalog(CatalogFile(node));
   netflow::Drops drops(node.metrics);
-  Leftovers leftovers(node, host, run, drops);
+  Overdue overdue(host);
+  Leftovers leftovers(node, host, run, drops, std::bind_front(&Overdue::Note, &overdue, Overdue::kEndedRuns));
   const Repeater finishing(kSearchPeriod, [&](const std::stop_token& stop) { leftovers.Step(stop); });
   if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
 
@@ -153,7 +99,7 @@ void ServeFlowExports(const Node& node, const ExportHost& host) {
     try {
       server.emplace(node.config.collector().flow_exports(), ExportersFolder(node),
                      netflow::ExportServer::Parts{SystemClock(), node.metrics, drops, host.append, site,
-                                                  CollectorPorts(node.config), run});
+                                                  CollectorPorts(node.config), run, kLegacyPatience});
     } catch (const Unreadable& error) {
       node.metrics.SetProblem("exports", fmt::format("can't read its saved state: {}", error.what()));
       if (!SleepFor(kRetryPeriod, node.stop)) return;
@@ -164,6 +110,9 @@ void ServeFlowExports(const Node& node, const ExportHost& host) {
   node.metrics.SetProblem("exports", "");
   const Repeater reporting(kRetryPeriod, [&](const std::stop_token&) {
     if (host.report(server->ExportedHosts())) server->account().NoteLostDisk();
+    const bool whole = leftovers.has_looked();
+    server->Inherit(leftovers.TakeLegacies(), whole);
+    overdue.Note(Overdue::kOwnRun, server->FirstOverdueSpan());
   });
   FollowCatalog(node, saved, *server);
 }

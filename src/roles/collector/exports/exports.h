@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,8 @@ struct ExportHost {
   std::function<pb::Inventory(const pb::ListRequest&)> list_own;
   // Takes the hosts whose exports are arriving, and returns whether this run began on an empty or old disk.
   std::function<bool(std::vector<std::string>)> report;
-  CollectorSet site;  // itself too
+  std::function<void(std::optional<SpanId>)> report_unlisted;  // as CollectorState.unlisted_exports_span
+  CollectorSet site;                                           // itself too
   Micros restore_after = 0;
 };
 

@@ -5,12 +5,22 @@
 #include "plumbing/base/clock.h"
 
 namespace ripplemap {
+namespace {
+
+// With its entry, which is larger than the batch of an idle host.
+size_t BytesOf(const std::string& batch) {
+  constexpr size_t kEntryBytes = 256;
+  return batch.size() + kEntryBytes;
+}
+
+}  // namespace
 
 void Outbox::Send(const std::shared_ptr<const std::string>& batch, const std::optional<Seal>& seal) {
   absl::ReleasableMutexLock lock(&mutex_);
   const uint64_t number = sent_++;
   entries_[number] = {batch, piece_};
-  bytes_ += batch->size();
+  bytes_ += BytesOf(*batch);
+  ++off_disk_;
   ++piece_->unstored;
   if (seal) std::exchange(piece_, std::make_shared<Piece>())->seal = seal;
   lock.Release();
@@ -24,7 +34,8 @@ void Outbox::Attempt(uint64_t number, const std::string& batch) {
       [self = shared_from_this(), number] {
         const absl::MutexLock lock(&self->mutex_);
         const auto found = self->entries_.find(number);
-        if (found != self->entries_.end()) found->second.on_own_disk = true;
+        if (found != self->entries_.end() && !std::exchange(found->second.on_own_disk, true))
+          --self->off_disk_;
       });
 }
 
@@ -36,7 +47,8 @@ void Outbox::NoteResult(uint64_t number, const std::string& error) {
     return;
   }
   const Entry entry = std::move(entries_.extract(number).mapped());
-  bytes_ -= entry.batch->size();
+  bytes_ -= BytesOf(*entry.batch);
+  if (!entry.on_own_disk) --off_disk_;
   if (--entry.piece->unstored > 0 || !entry.piece->seal) return;
   metrics_
       .Counter("export_spans_total", "Hosts' spans sealed from exports, and stored.",
@@ -50,7 +62,7 @@ void Outbox::RetryFailed() {
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [number, entry] = *next;
     if (entry.failed && entry.on_own_disk && sole_ == Sole::kForget && bytes_ > kMostBytes / 2) {
-      bytes_ -= entry.batch->size();
+      bytes_ -= BytesOf(*entry.batch);
       next = entries_.erase(next);
       continue;
     }
@@ -63,9 +75,10 @@ void Outbox::RetryFailed() {
   for (const auto& [number, batch] : again) Attempt(number, *batch);
 }
 
-void Outbox::AwaitStored(const std::stop_token& stop) {
+void Outbox::AwaitStored(const std::stop_token& stop, const std::function<bool()>& enough) {
   constexpr Micros kPoll = 20 * kMillisecond;
   for (Micros waited = kPoll; !empty(); waited += kPoll) {
+    if (enough && enough()) return;
     if (!SleepFor(kPoll, stop)) throw Error("the collector is stopping");
     if (waited % kSecond == 0) RetryFailed();
   }
@@ -80,6 +93,11 @@ bool Outbox::empty() const {
 bool Outbox::full() const {
   const absl::MutexLock lock(&mutex_);
   return bytes_ >= kMostBytes;
+}
+
+bool Outbox::alone() const {
+  const absl::MutexLock lock(&mutex_);
+  return !entries_.empty() && off_disk_ == 0 && !error_.empty();
 }
 
 uint64_t Outbox::sent() const {

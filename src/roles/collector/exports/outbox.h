@@ -39,11 +39,13 @@ class Outbox : public std::enable_shared_from_this<Outbox> {
   void Send(const std::shared_ptr<const std::string>& batch, const std::optional<Seal>& seal = {});
   // Call it about once a second. While the last attempt has failed, it tries only one batch.
   void RetryFailed();
-  // Retries until it is empty. Throws Error if it is stopped first.
-  void AwaitStored(const std::stop_token& stop);
+  // Retries until it is empty, or until `enough` says so. Throws Error if it is stopped first.
+  void AwaitStored(const std::stop_token& stop, const std::function<bool()>& enough = nullptr);
 
   bool empty() const;
   bool full() const;
+  // It is not empty, and the collector's own disk has all that it holds, but no peer takes them.
+  bool alone() const;
   // How many batches it has been given, and how many of the first ones are on at least one disk.
   uint64_t sent() const;
   uint64_t on_disk() const;
@@ -72,7 +74,8 @@ class Outbox : public std::enable_shared_from_this<Outbox> {
   std::shared_ptr<Piece> piece_ ABSL_GUARDED_BY(mutex_) = std::make_shared<Piece>();  // of the next batch
   uint64_t sent_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::string error_ ABSL_GUARDED_BY(mutex_);  // of the last attempt that has ended
+  size_t off_disk_ ABSL_GUARDED_BY(mutex_) = 0;  // entries
+  std::string error_ ABSL_GUARDED_BY(mutex_);    // of the last attempt that has ended
 };
 
 }  // namespace ripplemap

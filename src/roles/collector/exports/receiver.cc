@@ -113,9 +113,9 @@ void Receiver::Run(const std::stop_token& stop) {
   }
 }
 
-std::optional<Receiver::Sender> Receiver::Allowed(const sockaddr_in6& from) {
-  const auto found = allowed_.find(Address{std::to_array(from.sin6_addr.s6_addr)});
-  if (found != allowed_.end()) return Sender{found->second, ntohs(from.sin6_port)};
+std::optional<Receiver::Sender> Receiver::Allowed(const SocketAddress& from) {
+  const auto found = allowed_.find(from.address());
+  if (found != allowed_.end()) return Sender{found->second, from.port()};
   refused_.Increment();
   drops_.Add(Drop::kUnlistedSender, 1);
   return std::nullopt;
@@ -126,7 +126,7 @@ void Receiver::ReadDatagrams() {
   std::unique_lock lock(mutex_);
   const size_t before = queued_.entries.size();
   int steps = 0;
-  const DatagramPort::Visitor queue = [&](const sockaddr_in6& from, std::string_view bytes,
+  const DatagramPort::Visitor queue = [&](const SocketAddress& from, std::string_view bytes,
                                           int64_t stamp_ns) {
     ++steps;
     std::optional<Sender> sender = Allowed(from);
@@ -147,10 +147,9 @@ void Receiver::ReadDatagrams() {
 // Past the limit, the connection that has been idle longest gives way. If its exporter is alive, the next
 // message on it is lost without an error.
 void Receiver::Accept() {
-  sockaddr_in6 from{};
+  SocketAddress from;
   socklen_t length = sizeof from;
-  Descriptor socket(
-      accept4(tcp_.get(), reinterpret_cast<sockaddr*>(&from), &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  Descriptor socket(accept4(tcp_.get(), &from.any, &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
   const std::optional<Sender> sender = socket ? Allowed(from) : std::nullopt;
   if (!sender) return;
   const auto same = [&](const Connection& other) { return other.sender.exporter == sender->exporter; };
@@ -159,7 +158,7 @@ void Receiver::Accept() {
         connections_, {}, [&](const Connection& other) { return std::pair(!same(other), other.active_in); });
     Drain(*idle);
     connections_.erase(idle);
-    drops_.Add(Drop::kConnectionClosed, 1, Address{std::to_array(from.sin6_addr.s6_addr)}.ToString());
+    drops_.Add(Drop::kConnectionClosed, 1, from.address().ToString());
   }
   KeepAlive(socket);
   connections_.push_back({.socket = std::move(socket),

@@ -72,7 +72,7 @@ class Receiver {
   };
 
   void Run(const std::stop_token& stop);
-  std::optional<Sender> Allowed(const sockaddr_in6& from);
+  std::optional<Sender> Allowed(const SocketAddress& from);
   void ReadDatagrams();
   void Accept();
   enum class Outcome { kRead, kEmpty, kEnded };

@@ -1,6 +1,10 @@
 #include "roles/collector/exports/receiver.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include "formats/netflow/decode/builder.h"
 #include "plumbing/base/endpoint.h"
@@ -125,6 +129,29 @@ TEST_F(Receiving, CutsAStreamIntoMessagesAndClosesOthersConnections) {
   EXPECT_THAT(Await(2), testing::ElementsAre(second, "junk"));
   EXPECT_EQ(opened_, 1);
   EXPECT_EQ(read(stream.get(), &byte, 1), 0);
+}
+
+// As on a kernel that was booted with ipv6.disable=1. It lasts until the calling thread ends.
+void RefuseIpv6Sockets() {
+  std::array program = {sock_filter{.code = BPF_LD | BPF_ABS, .k = offsetof(seccomp_data, nr)},
+                        sock_filter{.code = BPF_JMP | BPF_JEQ, .jf = 3, .k = SYS_socket},
+                        sock_filter{.code = BPF_LD | BPF_ABS, .k = offsetof(seccomp_data, args)},
+                        sock_filter{.code = BPF_JMP | BPF_JEQ, .jf = 1, .k = AF_INET6},
+                        sock_filter{.code = BPF_RET, .k = SECCOMP_RET_ERRNO | EAFNOSUPPORT},
+                        sock_filter{.code = BPF_RET, .k = SECCOMP_RET_ALLOW}};
+  const sock_fprog filter = {program.size(), program.data()};
+  CheckSystem(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "prctl");
+  CheckSystem(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), "prctl");
+}
+
+TEST(Sockets, AnIpv4AddressNeedsNoIpv6InTheKernel) {
+  const uint16_t port = FreePorts(1).front();
+  std::jthread([port] {
+    RefuseIpv6Sockets();
+    EXPECT_THROW(ListenForTcp(fmt::format("[::1]:{}", port)), Error);
+    EXPECT_NO_THROW(ListenForTcp(fmt::format("127.0.0.1:{}", port)));
+    EXPECT_NO_THROW(DatagramPort(fmt::format("127.0.0.1:{}", port)));
+  }).join();
 }
 
 }  // namespace

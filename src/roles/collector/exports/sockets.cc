@@ -10,7 +10,6 @@
 #include <array>
 
 #include "formats/netflow/decode/decoder.h"
-#include "plumbing/base/address.h"
 #include "plumbing/base/endpoint.h"
 
 namespace ripplemap::netflow {
@@ -42,14 +41,20 @@ Descriptor Bind(const std::string& listen, int type, int reuse) {
   const std::optional<Endpoint> endpoint = Endpoint::Parse(listen);
   const std::optional<Address> address = endpoint ? Address::Parse(endpoint->host) : std::nullopt;
   if (!address) throw Error("listen: expected IP-ADDRESS:PORT, not {:?}", listen);
-  sockaddr_in6 local{.sin6_family = AF_INET6, .sin6_port = htons(endpoint->port)};
-  std::ranges::copy(address->bytes, local.sin6_addr.s6_addr);
+  SocketAddress local;
+  if (address->IsV4()) {
+    local.v4 = {
+        .sin_family = AF_INET, .sin_port = htons(endpoint->port), .sin_addr = {htonl(address->ToV4())}};
+  } else {
+    local.v6 = {.sin6_family = AF_INET6, .sin6_port = htons(endpoint->port)};
+    std::ranges::copy(address->bytes, local.v6.sin6_addr.s6_addr);
+  }
 
   const std::string what = "listen: " + listen;
-  Descriptor result(CheckSystem(socket(AF_INET6, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
-  SetOption(result, IPV6_V6ONLY, 0, IPPROTO_IPV6);
+  Descriptor result(CheckSystem(socket(local.any.sa_family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
+  if (!local.is_v4()) SetOption(result, IPV6_V6ONLY, 0, IPPROTO_IPV6);
   SetOption(result, reuse, 1);
-  CheckSystem(bind(result.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local), what);
+  CheckSystem(bind(result.get(), &local.any, sizeof local), what);
   return result;
 }
 
@@ -103,7 +108,7 @@ bool DatagramPort::ReadSome(const Visitor& visit) {
 void DatagramPort::ReadBurst(int socket, const Visitor& visit) {
   std::array<mmsghdr, kBurst> headers{};
   std::array<iovec, kBurst> places{};
-  std::array<sockaddr_in6, kBurst> senders{};
+  std::array<SocketAddress, kBurst> senders{};
   std::array<Stamp, kBurst> stamps;
   for (size_t i = 0; i < kBurst; ++i) {
     places[i] = {&buffer_[i * kPlaceBytes], kMaxMessageLength};

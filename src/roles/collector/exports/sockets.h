@@ -7,9 +7,25 @@
 #include <string_view>
 #include <vector>
 
+#include "plumbing/base/address.h"
 #include "plumbing/base/descriptor.h"
 
 namespace ripplemap::netflow {
+
+// A socket's address of either family. Only an IPv6 address gets an IPv6 socket, since a kernel may lack
+// them.
+union SocketAddress {
+  sockaddr_in6 v6{};
+  sockaddr_in v4;
+  sockaddr any;
+
+  bool is_v4() const { return v6.sin6_family == AF_INET; }
+  Address address() const {
+    return is_v4() ? Address::FromV4(ntohl(v4.sin_addr.s_addr))
+                   : Address{std::to_array(v6.sin6_addr.s6_addr)};
+  }
+  uint16_t port() const { return ntohs(is_v4() ? v4.sin_port : v6.sin6_port); }
+};
 
 // `listen` is ADDRESS:PORT. Throws Error if it can't.
 Descriptor ListenForTcp(const std::string& listen);
@@ -23,7 +39,7 @@ class DatagramPort {
   static constexpr int kBytesEach = 4 << 20;  // the kernel gives at most net.core.rmem_max
 
   // `stamp_ns` is the time of day at which the kernel took the datagram.
-  using Visitor = std::function<void(const sockaddr_in6& from, std::string_view bytes, int64_t stamp_ns)>;
+  using Visitor = std::function<void(const SocketAddress& from, std::string_view bytes, int64_t stamp_ns)>;
 
   // Throws Error if it can't listen. The same user's processes could share the port, so take it for TCP
   // first.

@@ -152,6 +152,7 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
     state.mutable_exported_hosts()->Assign(exported_hosts_.begin(), exported_hosts_.end());
     for (const auto& [part, why] : metrics_.OutsideProblems()) (*state.mutable_export_problems())[part] = why;
   }
+  if (const SpanId span = unlisted_exports_; span < kMaxSpan) state.set_unlisted_exports_span(span);
   state.set_name(name_);
   state.set_disk(store_.disk_id());
   state.set_epoch(store_.epoch());
@@ -236,6 +237,7 @@ void RunCollector(const Node& node) {
   ServeFlowExports(node, {.append = std::bind_front(&Collector::Append, &collector),
                           .list_own = std::bind_front(&Collector::ListOwn, &collector),
                           .report = std::bind_front(&Collector::ReportExports, &collector),
+                          .report_unlisted = std::bind_front(&Collector::ReportUnlistedExports, &collector),
                           .site = DialCollectors(node.config, node.credentials)[node.config.site()],
                           .restore_after = options.restore_after});
 }

@@ -44,8 +44,9 @@ class Collector {
   void Append(
       std::string batch, const Done& done, const std::function<void()>& on_own_disk = [] {});
 
-  // These two are as in ExportHost.
+  // These three are as in ExportHost.
   bool ReportExports(std::vector<std::string> hosts);
+  void ReportUnlistedExports(std::optional<SpanId> first) { unlisted_exports_ = first.value_or(kMaxSpan); }
   pb::Inventory ListOwn(const pb::ListRequest& request) { return store_.List(request); }
 
   pb::CollectorState State(const pb::StateRequest& request = {}) const;
@@ -63,6 +64,7 @@ class Collector {
   const Micros message_retention_;
   const Clock& clock_;
   Metrics& metrics_;
+  std::atomic<SpanId> unlisted_exports_ = kMaxSpan;
   mutable std::mutex mutex_;
   std::vector<std::string> exported_hosts_;  // guarded by mutex_
   SharersFile sharers_;                      // before the store, to see whether the disk is new

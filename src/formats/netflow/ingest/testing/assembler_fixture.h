@@ -52,9 +52,16 @@ class Assembly : public testing::Test {
   Assembly() { Start(true); }
 
   // Judges what the last run has left, as a peer would.
-  size_t FinishLastRun() {
+  size_t FinishLastRun(const std::function<void(const pb::IntakeNote&, Parts)>& bequeath = [](auto&&...) {}) {
     const SpanId last = store_.batches.empty() ? 0 : store_.batches.rbegin()->first.span;
-    return FinishRun({store_, [&] { return catalogs_; }, {kCollectorPort}, Sink(), [] {}}, run_, last);
+    return FinishRun({.store = store_,
+                      .catalogs = [&] { return catalogs_; },
+                      .collector_ports = {kCollectorPort},
+                      .sink = Sink(),
+                      .await_stored = [] {},
+                      .count = [&](Drop cause, uint64_t count) { drops_.Add(cause, count); },
+                      .bequeath = bequeath},
+                     run_, last);
   }
 
   // The last run ends as in a crash, unless it was closed.
@@ -66,8 +73,13 @@ class Assembly : public testing::Test {
       exporter.set_delay_seconds(delay_seconds);
       exporter.set_generation(generation_);
     }
-    if (intake_) FinishLastRun();
-    run_ = RandomBoot();
+    Legacy legacy = RecallLegacy(store_, config, run_, SpanOf(now_));
+    const auto bequeath = [&](const pb::IntakeNote& note, Parts parts) {
+      legacy.Read(note, config);
+      legacy.parts = std::move(parts);
+    };
+    if (intake_) FinishLastRun(bequeath);
+    run_ = WithBitsOf(run_, kBitsOfLog, RandomBoot());
     account_.emplace(folder_.path(), drops_, metrics_);
     exporters_ = account_->RecallExporters(config);
     shelf_.emplace(store_, /*max_kept_bytes=*/0);  // so that every batch is read back
@@ -75,8 +87,12 @@ class Assembly : public testing::Test {
                     [this](const auto& batch) { store_.Add(*batch); });
     assembler_.emplace(config, Assembler::Parts{exporters_, *shelf_, metrics_, drops_, Sink()},
                        std::set{kCollectorPort}, run_, now_);
+    assembler_->Inherit(legacy);
+    intake_->Inherit(legacy, now_);
     SetCatalog("10.0.0.2");
   }
+
+  void LoseDisk() { std::filesystem::remove_all(folder_.path()); }
 
   void Start(bool send_templates, uint32_t delay_seconds = 20) {
     StartQuietly(delay_seconds);
@@ -100,20 +116,26 @@ class Assembly : public testing::Test {
     };
   }
 
+  void NoteJudged() {
+    intake_->NoteServers(assembler_->servers());
+    intake_->NoteJudged(assembler_->checkpoint());
+  }
+
   // Does one round of each thread's work.
   void Advance() {
     intake_->Advance(now_);
     while (seals_ && assembler_->has_catalog() && assembler_->time() != now_) assembler_->Advance(now_);
-    intake_->NoteJudged(assembler_->JudgedBefore());
+    NoteJudged();
     account_->Note(account_->Describe(exporters_, /*thorough=*/true));
     drops_.Publish(now_);
   }
 
   void Close() {
-    const IntakeBatch last = intake_->Close(now_);
+    intake_->Close(now_);
     while (assembler_->FinishSome()) {
     }
-    store_.Add(EncodeEndOfRun(last.boot, last.span));
+    NoteJudged();
+    intake_->End();
     for (Exporter& exporter : exporters_) exporter.Maintain(now_);
     account_->Note(account_->Describe(exporters_, /*thorough=*/true, /*goes_on=*/false));
     account_->Save();
@@ -183,16 +205,18 @@ class Assembly : public testing::Test {
     Receive(0, port, BuildMessage({.protocol = kIpfix, .domain = 2, .export_time = now_}, sets), now_);
   }
 
-  // Lets time pass, with an empty message each second from all but the silent exporter.
-  void RunUntil(Micros until, std::optional<size_t> silent = std::nullopt) {
-    while (now_ < until) {
-      now_ += kSecond;
-      for (size_t exporter = 0; exporter < 3; ++exporter) {
-        if (exporter != silent) SendSets(exporter, "");
-      }
-      if (controllers_answer_) assembler_->ConfirmCatalog(now_);
-      Advance();
+  // With an empty message from all but the silent exporter.
+  void RunASecond(std::optional<size_t> silent = std::nullopt) {
+    now_ += kSecond;
+    for (size_t exporter = 0; exporter < 3; ++exporter) {
+      if (exporter != silent) SendSets(exporter, "");
     }
+    if (controllers_answer_) assembler_->ConfirmCatalog(now_);
+    Advance();
+  }
+
+  void RunUntil(Micros until, std::optional<size_t> silent = std::nullopt) {
+    while (now_ < until) RunASecond(silent);
     account_->Save();
   }
 
