@@ -21,6 +21,11 @@ class NodeUnitTest(unittest.TestCase):
     def test_it_cannot_reach_the_others_through_proc(self) -> None:
         self.assertEqual(setting("PrivateUsers"), ["yes"])
 
+    def test_a_call_that_the_filter_lacks_looks_absent_so_that_glibc_falls_back(self) -> None:
+        units = [unit.read_text() for unit in NODE_UNIT.parent.glob("*.service")]
+        filtered = [text for text in units if "SystemCallFilter=" in text]
+        self.assertEqual([text.count("\nSystemCallErrorNumber=ENOSYS\n") for text in filtered], [1, 1])
+
 
 if __name__ == "__main__":
     unittest.main()
