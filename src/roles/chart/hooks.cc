@@ -105,6 +105,12 @@ std::string AgentsPath(const Release& release) {
   return release.Path("daemonsets", "ripplemap-agent", "apis/apps/v1");
 }
 
+// The chart leaves the strategy's type out, so neither Helm nor Argo CD puts it back.
+void SetAgentsStrategy(Release& release, std::string_view type) {
+  release.PatchIfFound(AgentsPath(release),
+                       fmt::format(R"({{"spec": {{"updateStrategy": {{"type": "{}"}}}}}})", type));
+}
+
 void UpdateAgents(Release& release, const pb::Cluster& cluster) {
   if (release.ReadSecret(kAgentSettings) == AgentSettings(cluster)) return;
   if (const std::optional<Json> agents = release.Get(AgentsPath(release))) {
@@ -170,6 +176,7 @@ void Prepare(Release& release, const Values& values) {
   DeletePacks(release);
   StoreFolders(release, cluster);
   if (!release.Get(AgentsPath(release))) release.WriteSecret(kAgentSettings, AgentSettings(values.cluster));
+  SetAgentsStrategy(release, "OnDelete");  // older servers may be unable to read a newer agent's records
 }
 
 void KeepVolumes(Release& release, const Values& values) {
@@ -197,6 +204,7 @@ void Roll(Release& release, const Values& values) {
   // Only now is it known that the others have copied what a removed server held.
   for (const Volume& volume : OwnVolumes(release)) Keep(release, volume, HoldingOf(volume.server, layout));
   UpdateAgents(release, values.cluster);
+  SetAgentsStrategy(release, "RollingUpdate");
 }
 
 void Clear(Release& release, const Values& values) {

@@ -23,14 +23,14 @@ struct Values {
 };
 
 // Before an install or an upgrade: gives the servers the data that is there, or refuses. It places new
-// servers, and makes their keys.
+// servers, and makes their keys. The agents keep their pods from here until Roll has succeeded.
 void Prepare(Release& release, const Values& values);
 
 // After an install with a storage class: waits for the servers' volumes, and has them outlast the namespace.
 void KeepVolumes(Release& release, const Values& values);
 
-// After an upgrade: restarts the outdated servers in turn, and then the agents if their settings have
-// changed.
+// After an upgrade: restarts the outdated servers in turn, and then the agents if their pods or
+// settings have changed.
 void Roll(Release& release, const Values& values);
 
 // After an uninstall: removes what agents have left. The servers' data stays, unless `delete_data` is set.

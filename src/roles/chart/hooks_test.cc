@@ -366,7 +366,8 @@ TEST_F(HooksTest, AnUpgradeMendsAnInstallWhoseServersAreAllBroken) {
 
 TEST_F(HooksTest, AgentsAreRestartedOnlyForNewSettingsThatAllControllersHave) {
   const auto restarted = [&] {
-    return cluster_.Find(cluster_.PathsWith("daemonsets/ripplemap-agent").at(0))->contains("spec");
+    return (*cluster_.Find(cluster_.PathsWith("daemonsets/ripplemap-agent").at(0)))["spec"].contains(
+        "template");
   };
   Deploy();
   Deploy();
@@ -374,6 +375,19 @@ TEST_F(HooksTest, AgentsAreRestartedOnlyForNewSettingsThatAllControllersHave) {
   EXPECT_FALSE(restarted());
   Deploy({.spool_mib = 32});
   EXPECT_TRUE(restarted());
+}
+
+TEST_F(HooksTest, AgentsKeepTheirPodsUntilEveryServerIsUpgraded) {
+  const auto keep_their_pods = [&] {
+    Object& agents = *cluster_.Find(cluster_.PathsWith("daemonsets/ripplemap-agent").at(0));
+    return agents["spec"]["updateStrategy"]["type"] == "OnDelete";
+  };
+  Deploy();
+  EXPECT_FALSE(keep_their_pods());
+  ExpectRefusal({.unschedulable = true}, "no further server");
+  EXPECT_TRUE(keep_their_pods());
+  Deploy();
+  EXPECT_FALSE(keep_their_pods());
 }
 
 TEST_F(HooksTest, AnInstallOrUpgradeEndsWhatAnUninstallLeftRunning) {

@@ -21,7 +21,7 @@ kind: DaemonSet
 metadata: {name: ripplemap-agent, namespace: {{ quote .Release.Namespace }}, labels: { {{ include "ripplemap.labels" "agent" }} }}
 spec:
   selector: {matchLabels: { {{ include "ripplemap.labels" "agent" }} }}
-  updateStrategy: {rollingUpdate: {maxUnavailable: 10%}}
+  updateStrategy: {rollingUpdate: {maxUnavailable: 10%}}  # hooks set its type, so that the servers go first
   template:
     metadata:
       labels: { {{ include "ripplemap.labels" "agent" }} }
