@@ -130,7 +130,7 @@ void Traffic::Ship(HostId host, Batch& batch) {
   const BatchHeader& header = batch.header;
   if (header.sensor == Sensor::kConnections) return;
   const Shipper::Timing timing =
-      shippers_[host].Ship(header.piece.span, header.sensor, batch.owners, batch.channels,
+      shippers_[host].Ship(header.piece.span, {}, header.sensor, batch.owners, batch.channels,
                            has_shipped_ ? kWholeSpan : kWholeSpan - 1);
   batch.notes += timing();
   for (ChannelRecord& record : batch.channels) {

@@ -91,8 +91,9 @@ std::string NotesOf(const Kept& kept, Shipper::Timers& timers) {
 
 }  // namespace
 
-Shipper::Timing Shipper::Ship(SpanId span, Sensor sensor, std::span<const OwnerRecord> owners,
-                              std::vector<ChannelRecord>& channels, Offset watched, EndedPorts ended) {
+Shipper::Timing Shipper::Ship(SpanId span, const Seal& seal, Sensor sensor,
+                              std::span<const OwnerRecord> owners, std::vector<ChannelRecord>& channels,
+                              Offset watched, EndedPorts ended) {
   const RouteMaker maker(owners);
   std::vector<KeyedRoute> routes;
   routes.reserve(channels.size());
@@ -112,7 +113,9 @@ Shipper::Timing Shipper::Ship(SpanId span, Sensor sensor, std::span<const OwnerR
     if (kept->names->IsTimed(named)) kept->records[named].push_back(TakeWhole(record, end));
     CutAt(end, record);
   }
-  return [kept, timers = timers_] { return NotesOf(*kept, *timers); };
+  return [kept, timers = seal.lossy() ? std::make_shared<Timers>() : timers_] {
+    return NotesOf(*kept, *timers);
+  };
 }
 
 }  // namespace ripplemap

@@ -24,8 +24,9 @@ class Shipper {
   void SetPlan(const pb::HostPlan& plan) { thinner_.SetPlan(plan); }
   const Thinner& thinner() const { return thinner_; }
 
-  // Thins the `channels`, which number the `owners`. `watched` is as for Thinner::Cut().
-  Timing Ship(SpanId span, Sensor sensor, std::span<const OwnerRecord> owners,
+  // Thins the `channels`, which number the `owners`. `watched` is as for Thinner::Cut(). A span whose `seal`
+  // is lossy may lack any reply, so to the timers it is a gap.
+  Timing Ship(SpanId span, const Seal& seal, Sensor sensor, std::span<const OwnerRecord> owners,
               std::vector<ChannelRecord>& channels, Offset watched = kWholeSpan, EndedPorts ended = {});
 
  private:

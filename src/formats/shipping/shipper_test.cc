@@ -89,7 +89,7 @@ class Shipping : public testing::Test {
                 .channels = {Exchanges(true, 2, requests)}};
     for (const auto& [host, count] : calls) batch.channels.push_back(Exchanges(false, host, count, awaited_));
     if (followed_) Follow(batch);
-    batch.notes = shipper_.Ship(span_, Sensor::kOwners, batch.owners, batch.channels)();
+    batch.notes = shipper_.Ship(span_, {}, Sensor::kOwners, batch.owners, batch.channels)();
     shipped_ = batch.channels[0].requests.size();
 
     const Batch read = DecodeForAnalysis(EncodeBatch(batch));
@@ -128,6 +128,28 @@ class Shipping : public testing::Test {
   size_t shipped_ = 0;
   std::map<ServiceId, double> timed_;  // the calls whose times the analyzer has from the agent, by callee
 };
+
+TEST_F(Shipping, ARequestWhoseReplyMayHaveBeenDroppedIsNotWaiting) {
+  RunSpans(4, kBusy, {{1, kBusy}});
+  const std::vector<OwnerRecord> owners = {{.command = "shop", .listeners = {{.port = kPort}}}};
+  // Returns the age of the oldest wait that the agent tells.
+  const auto ship = [&](const Seal& seal, std::vector<ChannelRecord> channels) {
+    pb::AgentNotes notes;
+    pb::Recording recording;
+    EXPECT_TRUE(notes.ParseFromString(shipper_.Ship(++span_, seal, Sensor::kOwners, owners, channels)()) &&
+                recording.ParseFromString(notes.recording()));
+    float oldest = 0;
+    for (const auto& [place, counts] : recording.timed())
+      oldest = std::max(oldest, counts.exchanges().oldest_s());
+    return oldest;
+  };
+  ChannelRecord unanswered = Exchanges(false, 1, 10);
+  unanswered.replies.clear();
+  ship({}, {unanswered});
+  EXPECT_GT(ship({}, {}), 0);
+  ship({.dropped = 1}, {});
+  EXPECT_EQ(ship({}, {}), 0);
+}
 
 TEST_F(Shipping, ABusyServiceHasAllItsCallsTimedThoughFewOfItsMessagesAreShipped) {
   RunSpans(4, kBusy, {{1, kBusy}});
@@ -202,7 +224,7 @@ TEST(Shipper, ThinsFromItsFirstSpanWithoutAPlan) {
   Shipper shipper;
   const OwnerRecord owner;
   std::vector<ChannelRecord> channels = {Exchanges(true, 2, kBusy)};
-  shipper.Ship(1, Sensor::kOwners, {&owner, 1}, channels, kWholeSpan - 1);
+  shipper.Ship(1, {}, Sensor::kOwners, {&owner, 1}, channels, kWholeSpan - 1);
   EXPECT_NEAR(channels[0].requests.size(), kChannelLimit, 2);
   EXPECT_EQ(channels[0].request_count, kBusy);
 }

@@ -387,7 +387,7 @@ Shipper::Timing Recorder::WriteOwned(SpanId span) {
   open.ended.erase(std::unique(open.ended.begin(), open.ended.end()), open.ended.end());
   const Offset watched = span == first_span_ ? SinceFirstRequest(channels) : kWholeSpan;
   Shipper::Timing timing =
-      shipper_.Ship(span, options_.sensor, owners, channels, watched, std::move(open.ended));
+      shipper_.Ship(span, open.seal, options_.sensor, owners, channels, watched, std::move(open.ended));
   open.writer.SetOwners(std::move(owners));
   for (ChannelRecord& channel : channels) {
     const size_t messages = channel.requests.size() + channel.replies.size();
