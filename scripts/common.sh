@@ -61,3 +61,22 @@ divide_cores() {
 briefly() {
   sed -uE '/^ +Start +[0-9]+: /d; /\. +Passed +[0-9]\.[0-9]+ sec$/d; /^\[[0-9]+\/[0-9]+\] /d'
 }
+
+# skipped_in LOG: names each test in one of ctest's own logs that skipped all or some of its checks, and says why.
+skipped_in() {
+  awk '/^[0-9]+\/[0-9]+ Test: / { name = substr($0, index($0, ": ") + 2) }
+       is_reason { print "SKIPPED " name ": " $0 }
+       { is_reason = /^[^ ]+:[0-9]+: Skipped$/ }
+       match($0, / \.\.\. skipped /) { print "SKIPPED " name ": " substr($0, RSTART + RLENGTH) }
+       match($0, /Progress not judged: /) { print "SKIPPED IN PART " name ": " substr($0, RSTART) }' "$1" || true
+}
+
+# not_passed: names each test or check that a stage's output shows as skipped or failed.
+not_passed() {
+  awk '/^The following tests (FAILED|did not run)/ { verdict = /FAILED/ ? "FAILED" : "SKIPPED"; next }
+       verdict && sub(/^\t *[0-9]+ - /, "") { name = $0; sub(/ \([^(]*$/, "", name); told[verdict " " name] = verdict " " $0; next }
+       { verdict = "" }
+       /^SKIPPED / { name = $0; sub(/: .*/, "", name); why[name] = $0 }
+       /^(Failed|FAILED): / { print "FAILED " substr($0, 9) }
+       END { for (name in why) told[name] = why[name]; for (name in told) print told[name] }' | sort -r
+}

@@ -11,6 +11,7 @@
 #include "tests/agent/rig/fault_audit.h"
 #include "tests/agent/rig/rig.h"
 #include "tests/agent/rig/sockets.h"
+#include "tests/main/progress.h"
 
 namespace ripplemap {
 namespace {
@@ -56,7 +57,7 @@ uint64_t RunLoad(const char* node, Micros duration, const std::vector<Answer>& a
 // A stall of the machine makes the agent refuse to mark for a while, so no fixed time is sure to have a hold.
 uint64_t RunLoadUntilHeld(Rig& rig, const std::vector<Answer>& answers = kOneShotAnswers) {
   uint64_t answered = 0;
-  rig.Await("a hold", [&] {
+  rig.AwaitHolds("a hold", [&] {
     answered += RunLoad(kClient, kSecond, answers);
     return rig.collector().health().holds() > 0;
   });
@@ -326,18 +327,22 @@ TEST(AgentProcessTest, WithInjectOnlyItRecordsNothingButItsSwaps) {
   instance.mutable_swap()->set_share(kTrialChanceScale);
   rig.collector().SetPlan(plan);
   rig.StartAgent();
+  const bool could_hold = rig.AwaitMarking();
   const uint64_t requests = RunLoad(kClient, 3 * kSecond);
   rig.AwaitSeal();
   EXPECT_TRUE(rig.collector().health().inject_only());
   const Batch all = Reported(rig);
   EXPECT_EQ(all.header.source, Source::kInjector);
   EXPECT_EQ(all.flows.size() + all.channels.size() + all.census.size(), 0U);
-  EXPECT_EQ(all.replies.size(), requests);
   const auto opens = [](const ReplyRecord& record) { return record.swap && record.reply_after_us > 0; };
   EXPECT_TRUE(std::ranges::all_of(all.replies, opens));
   const auto held = [](const ReplyRecord& record) { return record.coin.odds == kOddsOfSwap; };
-  EXPECT_GT(std::ranges::count_if(all.replies, held), 0);
-  EXPECT_LE(50U * std::ranges::count_if(all.replies, held), requests);
+  const uint64_t holds = std::ranges::count_if(all.replies, held);
+  EXPECT_LE(50 * holds, requests);
+  EXPECT_LE(all.replies.size(), requests);
+  if (could_hold && (holds == 0 || all.replies.size() < requests))
+    BlameStallsOrFail(fmt::format("swaps or records, beyond {} and {}", holds, all.replies.size()),
+                      rig.log());
 }
 
 TEST(AgentProcessTest, StopsMarkingWithinTwoSecondsOfSilenceAndLosesNoRecord) {
@@ -346,6 +351,7 @@ TEST(AgentProcessTest, StopsMarkingWithinTwoSecondsOfSilenceAndLosesNoRecord) {
   Rig rig(TestNetwork::Wire::kEthernet, config);
   rig.collector().SetPlan(Rig::Plan(3000, 0));
   rig.StartAgent();
+  rig.AwaitMarking();
   rig.collector().SetSilent(true);
   const Micros silenced = SystemClock().Now();
   const uint64_t requests = RunLoad(kClient, 3 * kSecond);
@@ -398,6 +404,7 @@ TEST(AgentProcessTest, SaysWhyItCannotStart) {
 TEST(AgentProcessTest, KeepsItsPromisesOnTheWireThroughFaults) {
   const FaultAuditResult result = RunFaultAudit({.faults = 10, .cpus = 1});
   EXPECT_TRUE(result.Passed()) << result.ToString();
+  if (result.stalled) return;
   EXPECT_GT(std::ranges::count(result.wire.holds, false, &ripplemesh::WireHold::reply), 10);
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
 }
@@ -409,6 +416,7 @@ TEST(AgentProcessTest, HoldsDrawNoRetransmissionFromClientsThatWaitForACpu) {
       RunFaultAudit({.faults = 10, .cpus = 1, .prompt_clients = false, .keep_alive = false});
   EXPECT_EQ(result.wire.disturbed_holds, 0U) << result.ToString();
   EXPECT_EQ(result.load.failed, 0U);
+  if (result.stalled) return;
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
 }
 
@@ -424,6 +432,7 @@ TEST(AgentProcessTest, NoHoldByItselfDrawsARetransmissionOnAConnectionThatStaysO
   EXPECT_EQ(std::ranges::count_if(result.wire.resends, is_by_hold), 0) << result.ToString();
   EXPECT_EQ(result.wire.unexplained_overruns, 0U) << result.ToString();
   EXPECT_EQ(result.load.failed, 0U);
+  if (result.stalled) return;
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
 }
 

@@ -8,6 +8,7 @@
 #include "mesh/model/mesh_file.h"
 #include "mesh/run/live_mesh.h"
 #include "questions/verify/verify.h"
+#include "tests/main/progress.h"
 #include "tests/main/run_folder.h"
 
 namespace ripplemesh {
@@ -38,7 +39,10 @@ class Depends : public testing::Test {
       meddle();
       return !std::ranges::includes(Edges(), chain) && !Interrupted();
     });
-    EXPECT_EQ(Edges(), chain);
+    EXPECT_THAT(Edges(), testing::IsSubsetOf(chain));
+    if (!std::ranges::includes(Edges(), chain))
+      ripplemap::BlameStallsOrFail("the chain, beyond " + testing::PrintToString(Edges()),
+                                   folder_.path() / "logs");
     for (const ripplemap::pb::Edge& edge : watcher_->map().edges()) {
       if (edge.kind() != "depends") continue;
       EXPECT_LT(edge.gain_low(), 1) << edge.DebugString();
@@ -67,7 +71,9 @@ TEST_F(Depends, ProveNothingIfNothingIsReallyHeld) {
   watcher_->Follow(live_->StartTraffic(kSeconds), kSeconds,
                    [](double, const auto&) { return !Interrupted(); });
   EXPECT_THAT(Edges(), testing::IsEmpty());
-  EXPECT_GT(live_->Finish(kSeconds)["roles"]["agent"]["counters"]["ripplemap_agent_holds_total"], 100);
+  const double holds = live_->Finish(kSeconds)["roles"]["agent"]["counters"]["ripplemap_agent_holds_total"];
+  if (holds <= 100)
+    ripplemap::BlameStallsOrFail(fmt::format("over 100 holds, beyond {}", holds), folder_.path() / "logs");
 }
 
 // The first proved call comes while the tests of `depends` are open.

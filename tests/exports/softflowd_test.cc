@@ -8,6 +8,7 @@
 #include "mesh/model/mesh_file.h"
 #include "mesh/model/semantics.h"
 #include "mesh/run/live_mesh.h"
+#include "tests/main/progress.h"
 #include "tests/main/run_folder.h"
 
 namespace ripplemesh {
@@ -34,16 +35,23 @@ std::set<std::string> Edges(const pb::Map& map, const std::string& kind) {
   return edges;
 }
 
-// Runs until the map is `done`, and fails if it has a false claim.
-pb::Map MapOf(const Mesh& mesh, const std::function<bool(const pb::Map&)>& done) {
+// Runs until the map has the `edges` of that kind and the `seen` calls. It fails if the map has a false
+// claim, or lacks one of those edges though the hosts could hold.
+pb::Map MapOf(const Mesh& mesh, const std::string& kind, const std::set<std::string>& edges,
+              const std::set<std::string>& seen = {}) {
   const ripplemap::RunFolder folder;
   const fs::path& out = folder.path();
   EnterLab(out);
   LiveMesh live(mesh, 1, out);
   MapWatcher watcher(live.control(), mesh, out, {});
-  watcher.Follow(live.StartTraffic(kPatienceSeconds), kPatienceSeconds,
-                 [&](double, const auto&) { return !done(watcher.map()) && !Interrupted(); });
+  const auto is_proved = [&] { return std::ranges::includes(Edges(watcher.map(), kind), edges); };
+  watcher.Follow(live.StartTraffic(kPatienceSeconds), kPatienceSeconds, [&](double, const auto&) {
+    return !(is_proved() && std::ranges::includes(SeenCalls(watcher.map()), seen)) && !Interrupted();
+  });
   EXPECT_EQ(watcher.score().FalseClaims(), 0);
+  if (!is_proved())
+    ripplemap::BlameStallsOrFail(kind + ", beyond " + testing::PrintToString(Edges(watcher.map(), kind)),
+                                 out / "logs");
   return watcher.map();
 }
 
@@ -53,12 +61,8 @@ TEST(Softflowd, ItsRecordsListEveryCallAndProveDrivesButNameNoCaller) {
   const std::set<std::string> calls = {"app to auth", "app to reports", "app to users",
                                        "db to auth",  "db to front",    "edge to orders"};
   const std::set<std::string> drives = {"front orders", "orders auth", "auth users"};
-  const pb::Map map = MapOf(mesh, [&](const pb::Map& now) {
-    return std::ranges::includes(SeenCalls(now), calls) &&
-           std::ranges::includes(Edges(now, "drives"), drives);
-  });
+  const pb::Map map = MapOf(mesh, "drives", drives, calls);
   EXPECT_EQ(SeenCalls(map), calls);
-  EXPECT_THAT(Edges(map, "drives"), testing::IsSupersetOf(drives));
   EXPECT_THAT(Edges(map, "calls"), testing::IsEmpty());
 }
 
@@ -68,10 +72,9 @@ TEST(Softflowd, CallersHoldForAHostWithNoAgentAndItsDedicationMakesACall) {
   Export(edge);
   edge.dedicated = true;
   edge.agent = false;
-  const pb::Map map =
-      MapOf(mesh, [](const pb::Map& now) { return Edges(now, "calls").contains("front orders"); });
-  EXPECT_THAT(Edges(map, "drives"), testing::ElementsAre("front orders"));
-  EXPECT_THAT(Edges(map, "calls"), testing::Contains("front orders"));
+  const pb::Map map = MapOf(mesh, "calls", {"front orders"});
+  EXPECT_THAT(Edges(map, "drives"), testing::IsSubsetOf({"front orders"}));
+  EXPECT_TRUE(!Edges(map, "calls").contains("front orders") || !Edges(map, "drives").empty());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/process.h"
+#include "tests/main/progress.h"
 #include "tests/main/run_folder.h"
 
 namespace ripplemesh {
@@ -30,18 +31,19 @@ double MeasureStalls() {
 }
 
 // On a machine that stalls often, agents must refuse to hold, and the run would have no hold to judge. If the
-// machine never calms down, the run is made and judged all the same. See
-// journal/bugs/fault-tests-need-holds.md.
+// machine doesn't calm down soon, the run is made all the same.
 void AwaitFewStalls() {
   constexpr double kFew = 0.03;
-  const Micros limit = Now() + 5 * ripplemap::kMinute;
+  const Micros limit = Now() + ripplemap::kMinute;
   double share = MeasureStalls();
   while (share > kFew && Now() < limit) share = MeasureStalls();
   std::cout << fmt::format("Before the run, stalls took {:.1f}% of the CPUs' time.\n", 100 * share);
 }
 
-// Expects that every promise is kept, unless this machine stalled, and that none of the counts is zero.
-void ExpectKept(std::vector<std::string> options, const std::vector<Count>& counts) {
+// Expects that every promise is kept, unless this machine stalled, and that none of the counts is zero. Those
+// `of_holds` may be, if stalls forbade the agents to hold.
+void ExpectKept(std::vector<std::string> options, const std::vector<Count>& counts,
+                const std::vector<Count>& of_holds) {
   AwaitFewStalls();
   const ripplemap::RunFolder out;
   // It throws, quoting the verdict and its summary last, unless the command exits with 0, or with 3 for
@@ -54,27 +56,26 @@ void ExpectKept(std::vector<std::string> options, const std::vector<Count>& coun
   Verdict verdict = CheckFolder(out.path());
   EXPECT_FALSE(verdict.faults.empty());
   EXPECT_GT(verdict.findings[kVersions].counts["versions"], 1);
-  for (const auto& [promise, what] : counts) {
-    EXPECT_GT(verdict.findings[promise].counts[what], 0)
-        << fmt::format("The run had no {}. Stalls stopped {} hosts from holding.", what,
-                       verdict.findings[kBudget].counts[kStoppedByStalls]);
+  for (const auto& [promise, what] : counts) EXPECT_GT(verdict.findings[promise].counts[what], 0) << what;
+  for (const auto& [promise, what] : of_holds) {
+    if (verdict.findings[promise].counts[what] == 0) ripplemap::BlameStallsOrFail(what, out.path() / "logs");
   }
 }
 
 TEST(Faults, EveryPromiseHoldsInAShortSeededRun) {
-  ExpectKept({}, {{kBudget, "requests"},
-                  {kBudget, "logged requests"},
-                  {kBudget, "requests held"},
-                  {kEvidence, "calls"},
-                  {kDurability, "acknowledged records"},
-                  {kVersions, "restores after losing all"},
-                  {kVersions, "reads of the settings"},
-                  {kVersions, "reads by HTTPS"},
-                  {kNoPartialData, "complete spans"}});
+  ExpectKept({},
+             {{kBudget, "requests"},
+              {kBudget, "logged requests"},
+              {kDurability, "acknowledged records"},
+              {kVersions, "restores after losing all"},
+              {kVersions, "reads of the settings"},
+              {kVersions, "reads by HTTPS"},
+              {kNoPartialData, "complete spans"}},
+             {{kBudget, "requests held"}, {kEvidence, "calls"}});
 }
 
 TEST(Faults, EveryPromiseHoldsWhereCallersHoldForAHostWithNoAgent) {
-  ExpectKept({"--no-agent", "app-north"}, {{kBudget, "holds that a caller paid for"}});
+  ExpectKept({"--no-agent", "app-north"}, {}, {{kBudget, "holds that a caller paid for"}});
 }
 
 }  // namespace

@@ -17,6 +17,9 @@ from estate import truth
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
+sys.path.append(str(HERE.parent / "stack"))
+from progress import blame_stalls_or_fail  # noqa: E402
+
 CHART = ROOT / "packaging/helm/ripplemap"
 NODES = ("node1", "node2", "node3")
 
@@ -26,6 +29,7 @@ class Trial:
         self.folder = folder
         self.environment = {**os.environ, "LAB_DIR": str(folder)}
         self.installed_at = time.time()
+        self.stalled = False  # so that a wait for holds was in vain
 
     def run(self, *command: str | Path, text: str = "") -> str:
         done = subprocess.run(command, env=self.environment, input=text, capture_output=True, text=True)
@@ -121,6 +125,19 @@ class Trial:
                 return
             time.sleep(2)
 
+    def wait_for_holds(self, what: str, since: float, seconds: float, left: Callable[[], object]) -> None:
+        """As wait_until_none, unless stalls forbid holds. Once they have, it waits no more."""
+        if self.stalled:
+            return
+        try:
+            self.wait_until_none(what, since + seconds, left)
+        except TimeoutError as error:
+            agents = ("-l", "app.kubernetes.io/component=agent", "--all-containers", "--tail=-1")
+            log = self.folder / "agents.log"
+            log.write_text(self.kubectl("-n", "ripplemap", "logs", *agents))
+            blame_stalls_or_fail(str(error), log, seconds)
+            self.stalled = True
+
     def true_map(self) -> truth.Map:
         graph = self.map()
         assert not truth.falsehoods(graph), truth.falsehoods(graph)
@@ -140,7 +157,7 @@ class Trial:
             proved.update(now)
             return truth.PROVABLE - now
 
-        self.wait_until_none("call is unproved", start + 300, unproved)
+        self.wait_for_holds("call is unproved", start, 300, unproved)
 
     def show_state(self) -> None:
         logs = (

@@ -12,9 +12,13 @@ from typing import Any
 
 from programs import RIPPLEMAP, RIPPLEMESH, ROOT
 
+sys.path.append(str(ROOT / "tests/stack"))
+from progress import blame_stalls_or_fail  # noqa: E402
+
 MESH = ROOT / "tests/operator/perimeter_mesh.json"
 PERIMETER = ["perimeter", "payments", "ledger", "--egress", "--accept=young"]
-LONGEST_RUN_S = 300
+PATIENCE_S = 300  # for the proofs
+LONGEST_RUN_S = 2 * PATIENCE_S
 ENFORCED_S = 8
 CONNECT = "import socket, sys; print(socket.socket().connect_ex((sys.argv[1], int(sys.argv[2]))) == 0)"
 # From a host, to a host and port: calls that the mesh never makes.
@@ -47,12 +51,16 @@ class PerimeterTest(unittest.TestCase):
         return self.run_in("rm-controller-1", RIPPLEMAP, *arguments, config, exit_code=exit_code)
 
     def await_map(self) -> dict[str, Any]:
-        """Returns the first map that has the two calls across the perimeter."""
+        """Returns the first map that has the two calls across the perimeter, unless stalls forbid them."""
         file = self.out / "map.json"
+        deadline = time.monotonic() + PATIENCE_S
         while self.mesh.poll() is None:
             found: dict[str, Any] = json.loads(file.read_text()) if file.exists() else {"edges": []}
             calls = {(edge["from"], edge["to"]) for edge in found["edges"] if edge["kind"] == "calls"}
             if calls >= {("orders", "payments"), ("payments", "audit")}:
+                return found
+            if time.monotonic() > deadline:
+                blame_stalls_or_fail("the two calls across the perimeter", self.out / "logs", PATIENCE_S)
                 return found
             time.sleep(0.5)
         self.fail("the run ended before the calls were mapped")

@@ -1,1 +1,2 @@
 ripple_system_test(run CORES 4 DEPS mapfile mesh_deploy)
+ripple_python_test(verdicts)

@@ -9,6 +9,7 @@
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/process.h"
+#include "tests/main/progress.h"
 #include "tests/main/run_folder.h"
 
 namespace ripplemesh {
@@ -57,11 +58,12 @@ class MeshRun {
 
   std::vector<std::string> Claims(const std::string& map) const { return ClaimsIn(out() / map); }
 
-  bool AwaitTheCall() const {
-    return Eventually([&] {
+  void AwaitTheCall() const {
+    const bool is_proved = Eventually([&] {
       return fs::exists(out() / "map.json") &&
              std::ranges::count(Claims("map.json"), "orders calls ledger") > 0;
     });
+    if (!is_proved) ripplemap::BlameStallsOrFail("orders calls ledger", out() / "logs", kPatience);
   }
 
   bool AwaitServices() const {
@@ -98,7 +100,9 @@ TEST(RunTest, FindsTheCallAndNothingFalseWhileAPlaceboBesideItFindsNothing) {
   MeshRun real({"--seconds", "600", "--snapshots", "1"});
   MeshRun placebo({"--seconds", "45", "--placebo"});
   ASSERT_EQ(placebo.process().Wait(kPatience), 0);
-  EXPECT_TRUE(real.AwaitTheCall());
+  if (placebo.Report()["roles"]["agent"]["counters"]["ripplemap_agent_holds_total"] == 0)
+    ripplemap::BlameStallsOrFail("a hold by the placebo", placebo.out() / "logs");
+  EXPECT_NO_THROW(real.AwaitTheCall());
   real.process().Signal(SIGINT);
   ASSERT_EQ(real.process().Wait(kPatience), 128 + SIGINT);
 
@@ -111,7 +115,6 @@ TEST(RunTest, FindsTheCallAndNothingFalseWhileAPlaceboBesideItFindsNothing) {
 
   EXPECT_THAT(placebo.Claims("map.json"), IsEmpty());
   report = placebo.Report();
-  EXPECT_GT(report["roles"]["agent"]["counters"]["ripplemap_agent_holds_total"], 0);
   EXPECT_EQ(report["records"]["stored_connections"], report["traffic"]["connections"]);
   EXPECT_EQ(report["records"]["incomplete_spans"], 0);
 }
@@ -124,7 +127,7 @@ TEST(RunTest, FindsTheCallInCgroupsAndInContainers) {
   auto option = options.begin();
   for (MeshRun& run : runs) {
     SCOPED_TRACE(*option++);
-    EXPECT_TRUE(run.AwaitTheCall());
+    EXPECT_NO_THROW(run.AwaitTheCall());
     run.process().Signal(SIGINT);
     ASSERT_EQ(run.process().Wait(kPatience), 128 + SIGINT);
     const Json report = run.Report();

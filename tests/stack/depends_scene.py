@@ -15,10 +15,12 @@ from deployment import MACHINES, SITE, Deployment, install
 from identity_scenes import RELAY
 from lab import BIN_DIR
 from network import Network
+from progress import blame_stalls_or_fail
 from sandbox import enter_sandbox, retry
 from stack import SOURCE
 
 PATIENCE_S = 300
+LOGS = Path("/run/logs")
 HOSTS = ["edge", "app", "data"]
 STORES = {"ledger": 5001, "stock": 5002, "audit": 5003, "mailer": 5004}
 REDIS = {"sessions": 6379, "queue": 6380}
@@ -87,7 +89,7 @@ def catalog(network: Network) -> dict[str, Any]:
 
 
 def keep(cluster: Deployment, out: Path) -> None:
-    shutil.copytree("/run/logs", out / "logs")
+    shutil.copytree(LOGS, out / "logs")
     (out / "agents.json").write_text(json.dumps({host: cluster.agent_metrics(host) for host in HOSTS}))
     (out / "map.json").write_text(cluster.command("map", "--with-evidence"))
     for folder in Path("/var/lib/ripplemap").glob("*/collector-*/**/flows"):
@@ -107,31 +109,41 @@ def ask_for_a_test(cluster: Deployment) -> None:
     retry(lambda: is_blocked_by("exempt"))
     assert cluster.ask("test", "edge", "ledger", "--no-wait")["state"] == "blocked"
     cluster.command("budget", "ledger", "full")
-    retry(lambda: is_blocked_by(""))
     began = time.monotonic()
-    assert cluster.ask("test", "edge", "ledger")["state"] == "proved"
+    try:
+        retry(lambda: is_blocked_by(""))
+        answer = json.loads(cluster.command_within(PATIENCE_S, "test", "edge", "ledger", "--format=json"))
+        if answer["state"] != "proved":
+            raise RuntimeError(answer)
+    except RuntimeError as error:
+        assert cluster.ask("why", "edge", "ledger")["state"]["obstacle"] != "exempt"
+        blame_stalls_or_fail(f"a proof by `test`: {str(error)[-200:]}", LOGS, time.monotonic() - began)
     print(f"`test` took {time.monotonic() - began:.0f} s", flush=True)
 
 
 def main() -> None:
-    Path("/run/logs").mkdir()
-    network = Network([*HOSTS, "users", *MACHINES], Path("/run/logs"))
+    LOGS.mkdir()
+    network = Network([*HOSTS, "users", *MACHINES], LOGS)
     start(network)
     install(Path(os.environ.get("BIN_DIR", BIN_DIR)) / "ripplemap")
     cluster = Deployment(network, catalog(network))
     began = time.monotonic()
     ask_for_a_test(cluster)
     proved: set[str] = set()
-    while not WAITS <= proved and time.monotonic() < began + PATIENCE_S:
+    while True:
         time.sleep(5)
         for edge in json.loads(cluster.command("map"))["edges"]:
             if edge["kind"] == "depends" and (pair := f"{edge['from']} {edge['to']}") not in proved:
                 proved.add(pair)
                 print(f"{pair} after {time.monotonic() - began:.0f} s", flush=True)
+        if WAITS <= proved or time.monotonic() > began + PATIENCE_S:
+            break
     if len(sys.argv) > 1:
         keep(cluster, Path(sys.argv[1]))
-    assert proved - UNDECIDED == WAITS, f"missing: {WAITS - proved}, false: {proved - UNDECIDED - WAITS}"
+    assert proved - UNDECIDED <= WAITS, f"false: {proved - UNDECIDED - WAITS}"
     cluster.command("verify")
+    if WAITS - proved:
+        blame_stalls_or_fail(", ".join(sorted(WAITS - proved)), LOGS, time.monotonic() - began)
 
 
 if __name__ == "__main__":

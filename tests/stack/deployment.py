@@ -79,8 +79,13 @@ class Deployment:
 
     def command(self, *arguments: str) -> str:
         """Asks again while the controllers refuse, as they do at the start and when etcd is stalled."""
+        return self.command_within(0, *arguments)
+
+    def command_within(self, seconds: int, *arguments: str) -> str:
+        """Ends the command after that many seconds, unless they are 0."""
         config = f"RIPPLEMAP_CONFIG={self._folder}/clients/operator/config.yaml"
-        return retry(lambda: self._network.run(MACHINES[0], "env", config, "ripplemap", *arguments))
+        launch = ["timeout", "--foreground", seconds, "env", config, "ripplemap"]
+        return retry(lambda: self._network.run(MACHINES[0], *launch, *arguments))
 
     def lose_disks(self, *roles: str) -> None:
         """Kills all nodes of those roles, and starts them again with empty data folders."""

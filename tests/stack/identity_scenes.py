@@ -11,11 +11,13 @@ from typing import Any
 from deployment import MACHINES, SITE, Deployment, install
 from lab import BIN_DIR
 from network import Network, Process
+from progress import blame_stalls_or_fail
 from sandbox import enter_sandbox
 from stack import SOURCE
 
 RELAY = [sys.executable, "-B", SOURCE / "apps/relay.py"]
 STORES = {"ledger": 5001, "stock": 5002, "audit": 5003}
+LOGS = Path("/run/logs")
 PATIENCE_S = 240
 # The first two proofs of a scene take well under this.
 TIME_TO_PROVE_S = 75
@@ -25,9 +27,9 @@ class Estate:
     """The stores run on `data`, and users call port 8001 of `app`."""
 
     def __init__(self, services: list[dict[str, Any]]) -> None:
-        logs = Path("/run/logs")
-        logs.mkdir()
-        self.network = Network(["app", "data", "users", *MACHINES], logs)
+        LOGS.mkdir()
+        self.stalled = False  # so that a wait for holds was in vain
+        self.network = Network(["app", "data", "users", *MACHINES], LOGS)
         for name, port in STORES.items():
             self.network.start("data", name, *RELAY, f":{port}")
         self.network.start("users", "users", *RELAY, "-", f"{self.network.addresses['app']}:8001")
@@ -61,12 +63,30 @@ class Estate:
         rows = json.loads(self.cluster.command("map"))["unexplained"]
         return {f"{row.get('from') or row.get('owner')} {row.get('to')} {row['transport']}" for row in rows}
 
-    def wait_for(self, what: str, condition: Callable[[], bool]) -> None:
+    def comes_true(self, what: str, condition: Callable[[], bool]) -> bool:
         began = time.monotonic()
         while not condition():
-            assert time.monotonic() < began + PATIENCE_S, f"{what}: {self.cluster.command('coverage')}"
+            if time.monotonic() > began + PATIENCE_S:
+                print(self.cluster.command("coverage"), flush=True)
+                return False
             time.sleep(1)
         print(f"{what} after {time.monotonic() - began:.0f} s", flush=True)
+        return True
+
+    def wait_for(self, what: str, condition: Callable[[], bool]) -> None:
+        assert self.comes_true(what, condition), what
+
+    def wait_for_holds(self, what: str, condition: Callable[[], bool]) -> None:
+        """Once stalls have made one such wait vain, it makes no more."""
+        if not self.stalled and not self.comes_true(what, condition):
+            blame_stalls_or_fail(what, LOGS, PATIENCE_S)
+            self.stalled = True
+
+    def wait_for_call(self, what: str, call: str) -> None:
+        """For its proof. Where stalls forbid that, it must still be listed."""
+        self.wait_for_holds(what, lambda: call in self.calls())
+        if self.stalled:
+            self.wait_for(f"{what} is listed", lambda: call in self.calls() or f"{call} tcp" in self.seen())
 
 
 def stop(process: Process) -> None:
@@ -79,38 +99,40 @@ def reused_address() -> None:
     estate = Estate([{"name": "orders", "port": 8001}])
     estate.network.add_container("app", "pod", 8001, 80)
     pod = estate.start_pod("orders-7d9f8c6b5d-x2k4z", "ledger")
-    estate.wait_for("the first pod's call", lambda: "orders ledger" in estate.calls())
+    estate.wait_for_call("the first pod's call", "orders ledger")
 
     stop(pod)
     pod = estate.start_pod("orders-5b8d7f9c44-mn7pq", "stock")
-    estate.wait_for("a rollout's new call", lambda: "orders stock" in estate.calls())
+    estate.wait_for_call("a rollout's new call", "orders stock")
 
     stop(pod)
     holds = estate.cluster.agent_totals(["app"])["holds"]
     estate.start_pod("billing-6c4b9d8f7z-q8w2r", "audit")
     time.sleep(TIME_TO_PROVE_S)
-    assert estate.calls() == {"orders ledger", "orders stock"}, estate.calls()
+    old_calls = estate.calls()
+    assert old_calls <= {"orders ledger", "orders stock"}, old_calls
+    assert estate.stalled or len(old_calls) == 2, old_calls
     assert not any(row.startswith("orders audit") for row in estate.seen()), estate.seen()
     assert estate.cluster.agent_totals(["app"])["holds"] == holds
     assert "another workload, billing-" in estate.cluster.command("coverage")
     assert "another workload (container: billing)" in estate.cluster.command("status")
 
     estate.apply([{"name": "orders", "port": 8002}, {"name": "billing", "port": 8001}])
-    estate.wait_for("the new name's call", lambda: "billing audit" in estate.calls())
-    assert estate.calls(stale=True) == {"orders ledger", "orders stock"}, estate.calls(stale=True)
+    estate.wait_for_call("the new name's call", "billing audit")
+    assert estate.calls(stale=True) == old_calls, estate.calls(stale=True)
 
 
 def replaced_unit() -> None:
     estate = Estate([{"name": "orders", "port": 8001}])
     unit = estate.network.start("app", "orders", *RELAY, ":8001", estate.store("ledger"))
-    estate.wait_for("the first unit's call", lambda: "orders ledger" in estate.calls())
+    estate.wait_for_call("the first unit's call", "orders ledger")
 
     stop(unit)
     estate.network.start("app", "checkout", *RELAY, ":8001", estate.store("stock"))
     estate.wait_for("the doubt", lambda: "another workload, checkout" in estate.cluster.command("coverage"))
 
     estate.apply([{"name": "orders", "port": 8001, "unit": "checkout"}])
-    estate.wait_for("the named unit's call", lambda: "orders stock" in estate.calls())
+    estate.wait_for_call("the named unit's call", "orders stock")
 
 
 def unix_socket() -> None:

@@ -15,6 +15,7 @@ from typing import Any
 from deployment import MACHINES, SITE, Deployment, install
 from lab import BIN_DIR
 from network import Network, Process
+from progress import blame_stalls_or_fail
 from sandbox import enter_sandbox, run
 from stack import SOURCE
 
@@ -81,6 +82,12 @@ class Estate:
                 raise AssertionError(f"{logs}\n{said}\nproved: {self.pairs('edges')}\nnever: {what}")
             time.sleep(0.5)
         print(f"{time.monotonic() - start:5.1f} s  {what}", flush=True)
+
+    def wait_for_holds(self, what: str, holds: Callable[[], object]) -> None:
+        try:
+            self.wait_for(what, holds)
+        except AssertionError:
+            blame_stalls_or_fail(what, self.logs, PATIENCE_S)
 
 
 def keys() -> None:
@@ -224,7 +231,7 @@ def adoption() -> None:
     estate.wait_for("both earn a budget", lambda: cluster.agent_totals(["app", "data"])["requests"] > 3000)
     assert cluster.agent_totals(["app", "data"])["holds"] == 0 and not estate.pairs("edges")
     cluster.command("budget", "orders", "full")
-    estate.wait_for("an operator's budget allows holds", lambda: cluster.agent_totals(["app"])["holds"] > 0)
+    estate.wait_for_holds("an operator's budget allows holds", lambda: cluster.agent_totals(["app"])["holds"])
     assert cluster.agent_totals(["data"])["holds"] == 0
 
     config = f"--config={CLUSTER}/clients/operator/config.yaml"
@@ -237,7 +244,7 @@ def adoption() -> None:
     Path("/run/rules.yaml").write_text("adopt: [{cmdb: cmdb.csv}, {host: '*', holds: allow}]")
     cluster.command("catalog", "apply", "/run/rules.yaml")
     proved = {"orders ledger", "orders cache"}
-    estate.wait_for("calls are proved once a rule allows holds", lambda: proved <= estate.pairs("edges"))
+    estate.wait_for_holds("calls are proved once a rule allows it", lambda: proved <= estate.pairs("edges"))
     assert estate.pairs("edges") <= proved | calls
     assert not [call for call in estate.map()["unexplained"] if call.get("owner")], cluster.command(
         "coverage"

@@ -28,7 +28,7 @@ def play() -> None:
         page.open("/experiments")
         page.wait_for("Running")
         estate.network.start("app", "orders", *RELAY, ":8001", estate.store("ledger"))
-        estate.wait_for("a hold", lambda: retry(totals)["holds"] > 0)
+        estate.wait_for_holds("a hold", lambda: retry(totals)["holds"] > 0)
 
         def press(button: str, outcome: str) -> bool:
             """A cluster that is between leaders refuses, so it may take several tries."""
@@ -44,7 +44,7 @@ def play() -> None:
         assert re.search(r"(?i)holds a second\s+0\s", page.text()), page.text()
 
         estate.wait_for("the resume", lambda: press("button.primary", "Running"))
-        estate.wait_for("another hold", lambda: totals()["holds"] > after["holds"])
+        estate.wait_for_holds("another hold", lambda: totals()["holds"] > after["holds"])
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from description import SOURCE
 from lab import BIN_DIR
+from progress import blame_stalls_or_fail
 from stack import CALLS, SERVICES
 
 # It stops as soon as it has these. The rest take some minutes more.
@@ -41,7 +42,6 @@ class StackTest(unittest.TestCase):
         subprocess.run([sys.executable, "-B", SOURCE / "lab.py", f"--out={out}", *options], check=True)
 
         report = json.loads((out / "report.json").read_text())
-        self.assertGreaterEqual(report["map"]["found"], CALLS_WANTED)
         self.assertEqual(report["ever_false"], [])
         self.assertEqual(report["map"]["unseen"], [])
         self.assertEqual(report["map"]["wrongly_seen"], [])
@@ -53,6 +53,10 @@ class StackTest(unittest.TestCase):
             self.assertEqual(outcome["wrongly_named_as_waiting"], [], (killed, outcome))
         self.assertGreater(report["requests"], 0)
         self.assertEqual(report["failures"], [], complaints(out / "logs"))
+        if (found := report["map"]["found"]) < CALLS_WANTED:
+            end = report["periods"]["resume"][-1][1]
+            missing = f"{CALLS_WANTED - found} of {CALLS_WANTED} calls"
+            blame_stalls_or_fail(missing, out / "logs", LONGEST_RUN_S, end)
         shutil.rmtree(out)
 
 

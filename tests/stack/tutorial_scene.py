@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 
 import foreign_root
+from progress import TOOL
 from sandbox import enter_sandbox, run
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -21,6 +22,11 @@ TRACE = Path("/run/tutorial.trace")
 START_TRACE = f"exec {{trace}}>{TRACE}; BASH_XTRACEFD=$trace; PS4='+ $SECONDS s: '; set -x\n"
 DIAGNOSIS = f"""echo 'Its last commands:'; tail {TRACE}; cd /var/tmp/tutorial; tail -n 30 up.log
 for question in status coverage 'blast-radius stock'; do timeout 5 ripplemap $question; done"""
+# The tutorial's one loop waits for a proof. If stalls forbid that, the rest of it must still work.
+LOOP = "do sleep 2; done"
+BOUNDED_LOOP = f"""do sleep 2; ((SECONDS < {TIMEOUT_S - 90})) && continue
+{TOOL} /var/tmp/tutorial --missing='shop depends on stock' && break
+{DIAGNOSIS}; exit 1; done"""
 
 
 def shell_blocks(page: str) -> list[str]:
@@ -35,6 +41,7 @@ if __name__ == "__main__":
     # The build's programs stand in for the first block, which installs the package.
     script = "".join(f"sleep {READING_S}\n{block}" if "nft -f" in block else block
                      for block in shell_blocks("tutorial.md")[1:])
+    script = script.replace(LOOP, BOUNDED_LOOP)
     env = {"PATH": PATH, "HOME": "/run"}
     if sys.argv[1:]:
         env["PATH"] = f"{foreign_root.install(Path(sys.argv[1]).resolve())}:{os.environ['PATH']}"

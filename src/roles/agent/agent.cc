@@ -344,11 +344,13 @@ class Agent {
                                  MonotonicNow());
     if (!HoldsMessages()) permit = {.why_not = faults_.empty() ? "" : faults_.begin()->second};
     datapath_.RenewLease(permit.until);
-    if (permit.why_not == why_not_marking_) return;
+    const bool shortened = permit.until != 0 && LongestHold() < programs_.control().longest_hold_us;
+    if (permit.why_not == why_not_marking_ && shortened == shortened_) return;
+    shortened_ = shortened;
     why_not_marking_ = std::move(permit.why_not);
     next_health_ = 0;
     if (permit.until != 0) {
-      LogInfo("marking", {{"hold_us", LongestHold()}});
+      LogInfo("marking", {{"hold_us", LongestHold()}, {"shortened", shortened}});
     } else if (!why_not_marking_.empty()) {
       LogInfo("not marking", {{"why", why_not_marking_}});
     }
@@ -400,6 +402,7 @@ class Agent {
   InstanceCounts instance_counts_;
   std::map<std::string, std::string> faults_;
   std::string why_not_marking_;
+  bool shortened_ = false;  // its holds, for late timers
   uint64_t lost_events_ = 0;
   SpanId census_span_ = 0;
   Micros next_probe_ = 0;

@@ -46,11 +46,11 @@ Fault Inflict(Rig& rig, int signal) {
   fault.until = SystemClock().Now();
   if (signal == SIGSTOP) {
     rig.agent().Signal(SIGCONT);
-    rig.Await("marking", [&] { return rig.collector().health().marking(); });
   } else {
     std::filesystem::remove_all(rig.data_folder());
     rig.StartAgent();
   }
+  rig.AwaitMarking();
   return fault;
 }
 
@@ -107,6 +107,7 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   LoadProcess load(TestNetwork::kClient,
                    {TestNetwork::kServerV4, Rig::kPort, options.rate, answers, options.prompt_clients});
   rig.StartAgent();
+  rig.AwaitMarking();
 
   std::mt19937_64 random(options.seed);
   constexpr std::array kSignals = {SIGKILL, SIGSTOP, SIGKILL, SIGSTOP, SIGTERM};
@@ -117,11 +118,11 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   }
   SleepFor(kSecond);
   // How many holds the faults left time for depends on the coins, and on how late the machine's timers run.
-  rig.Await("enough holds to audit", [&] {
+  const bool has_enough = rig.AwaitHolds("enough holds to audit", [&] {
     return reply_primers >= kEnoughPrimers && (request_primers >= kEnoughPrimers || !options.prompt_clients);
   });
 
-  FaultAuditResult result{.load = load.Finish()};
+  FaultAuditResult result{.load = load.Finish(), .stalled = !has_enough};
   result.capture_drops = client_side->Finish() + detours->Finish();
   result.wire = audit.Report(probe.Finish());
   // On one CPU the clients wait for each other, and Linux then makes these with no agent at all.

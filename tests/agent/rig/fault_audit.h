@@ -25,6 +25,7 @@ struct FaultAuditResult {
   uint64_t late_clients = 0;           // resends that are left out of `wire`
   uint64_t holds_across_faults = 0;    // that were under way when a signal was sent
   Micros latest_hold_after_fault = 0;  // how long after a kill or a freeze a new hold still began
+  bool stalled = false;                // so that the agent was forbidden to make enough holds
 
   bool Passed() const;
   std::string ToString() const;

@@ -7,6 +7,7 @@
 #include "plumbing/base/clock.h"
 #include "plumbing/config/yaml.h"
 #include "plumbing/pki/authority.h"
+#include "tests/main/progress.h"
 
 namespace ripplemap {
 namespace {
@@ -29,6 +30,15 @@ void WriteConfig(const std::filesystem::path& folder, const Credentials& credent
       "rig", config);
   *config.mutable_agent() = agent;
   WriteFile(folder / "config.yaml", ToYaml(config));
+}
+
+bool ComesTrue(const std::function<bool()>& condition) {
+  const Micros deadline = SystemClock().Steady() + kPatience;
+  while (!condition()) {
+    if (SystemClock().Steady() > deadline) return false;
+    SleepFor(50 * kMillisecond);
+  }
+  return true;
 }
 
 void SetRule(pb::TrialRule& rule, uint32_t odds) {
@@ -73,9 +83,8 @@ std::vector<std::string> Rig::AgentCommand() const {
 void Rig::LaunchAgent(std::vector<std::string> command) {
   for (const std::string& word : AgentCommand()) command.push_back(word);
   agent_.reset();
-  ripplemesh::VisitNode(TestNetwork::kServer, [&] {
-    agent_.emplace(Process::Options{.arguments = command, .log = folder_.path() / "log"});
-  });
+  ripplemesh::VisitNode(TestNetwork::kServer,
+                        [&] { agent_.emplace(Process::Options{.arguments = command, .log = log()}); });
 }
 
 void Rig::StartAgent() {
@@ -84,16 +93,27 @@ void Rig::StartAgent() {
   Await("marking", [&] {
     if (agent_->Wait()) throw Error("the agent ended:\n{}", AgentLog());
     const pb::AgentHealth health = collector_.health();
-    return health.boot() != last_boot && health.why_not_marking().empty();
+    const std::string& why_not = health.why_not_marking();
+    return health.boot() != last_boot &&
+           (why_not.empty() || why_not.starts_with("resting") || why_not.starts_with("its timers"));
   });
 }
 
 void Rig::Await(const std::string& what, const std::function<bool()>& condition) const {
-  const Micros deadline = SystemClock().Steady() + kPatience;
-  while (!condition()) {
-    if (SystemClock().Steady() > deadline) throw Error("waited in vain for {}:\n{}", what, AgentLog());
-    SleepFor(50 * kMillisecond);
-  }
+  if (!ComesTrue(condition)) throw Error("waited in vain for {}:\n{}", what, AgentLog());
+}
+
+bool Rig::AwaitHolds(const std::string& what, const std::function<bool()>& condition) {
+  if (stalled_) return condition();
+  if (ComesTrue(condition)) return true;
+  std::cout << AgentLog();
+  BlameStallsOrFail(what, log(), kPatience);
+  stalled_ = true;
+  return false;
+}
+
+bool Rig::AwaitMarking() {
+  return AwaitHolds("marking", [&] { return collector_.health().marking(); });
 }
 
 void Rig::AwaitSeal() const {

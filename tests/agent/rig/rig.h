@@ -26,13 +26,17 @@ class Rig {
 
   // In place of this build's, from the next start on.
   void UseProgram(std::string path) { program_ = std::move(path); }
-  // Returns once the new agent is marking, if its sensor lets it. Throws Error, quoting its log, if that
-  // takes too long.
+  // Returns once the new agent is marking, if its sensor and the machine's stalls let it. Throws Error,
+  // quoting its log, if that takes too long.
   void StartAgent();
   // For an agent that may not get as far. `command` is what goes before the agent's own.
   void LaunchAgent(std::vector<std::string> command = {});
   // Throws Error, quoting the agent's log, unless the condition comes true in good time.
   void Await(const std::string& what, const std::function<bool()>& condition) const;
+  // As Await, for a condition that needs holds. Returns false if it stayed untrue while stalls forbade them,
+  // and from then on waits no more. See BlameStallsOrFail.
+  bool AwaitHolds(const std::string& what, const std::function<bool()>& condition);
+  bool AwaitMarking();
   // Returns once the span that is under way has been sealed.
   void AwaitSeal() const;
 
@@ -43,7 +47,8 @@ class Rig {
   Process& agent() { return agent_.value(); }
   FakeCollector& collector() { return collector_; }
   std::filesystem::path data_folder() const { return folder_.path() / "data"; }
-  std::string AgentLog() const { return ReadFile(folder_.path() / "log"); }
+  std::filesystem::path log() const { return folder_.path() / "log"; }
+  std::string AgentLog() const { return ReadFile(log()); }
 
  private:
   TemporaryFolder folder_;
@@ -53,6 +58,7 @@ class Rig {
   std::optional<LoadServer> service_;
   std::optional<Process> agent_;
   std::string program_;
+  bool stalled_ = false;
 };
 
 // A LoadClient in a node.
