@@ -1,6 +1,5 @@
 #include "roles/agent/surveyor.h"
 
-#include "formats/records/codec.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/log.h"
 #include "plumbing/node/check_ins.h"
@@ -10,8 +9,6 @@
 namespace ripplemap {
 namespace {
 
-// Of a busy host's span, only the last batches are read. They have all of its servers.
-constexpr size_t kMostBytes = 256 << 10;
 constexpr size_t kMostAddresses = 256;
 constexpr Micros kSettled = 10 * kMinute;
 
@@ -42,9 +39,7 @@ Surveyor::~Surveyor() = default;
 void Surveyor::Add(const std::string& batch) {
   if (!node_.check_ins.adopts()) return;
   const absl::MutexLock lock(&mutex_);
-  for (; bytes_ + batch.size() > kMostBytes && !batches_.empty(); batches_.pop_front())
-    bytes_ -= batches_.front().size();
-  bytes_ += batches_.emplace_back(batch).size();
+  batches_.Add(batch);
 }
 
 void Surveyor::SetTraces(std::map<OwnerRecord, Traces> traces) {
@@ -70,17 +65,14 @@ void Surveyor::Step() {
     }
   }
 
-  std::deque<std::string> encoded;
+  SurveyBatches batches;
   std::map<OwnerRecord, Traces> traces;
   {
     const absl::MutexLock lock(&mutex_);
-    encoded.swap(batches_);
-    bytes_ = 0;
+    batches = std::exchange(batches_, {});
     traces = traces_;
   }
-  std::vector<Batch> batches;
-  for (const std::string& batch : encoded) batches.push_back(DecodeBatch(batch));
-  survey_->Add(batches, addresses, now, traces);
+  survey_->Add(batches.Decode(), addresses, now, traces);
   for (pb::Sighted& program : survey_->Programs()) *report.add_programs() = std::move(program);
   for (pb::Sighted& program : survey_->Newcomers(now)) *report.add_newcomers() = std::move(program);
   report.set_settled(now - began_at_ > kSettled);

@@ -2,7 +2,6 @@
 
 #include <absl/synchronization/mutex.h>
 
-#include <deque>
 #include <memory>
 #include <string>
 
@@ -10,6 +9,7 @@
 #include "formats/records/batch.h"
 #include "plumbing/node/node.h"
 #include "plumbing/tasks/repeater.h"
+#include "roles/agent/survey_batches.h"
 
 namespace ripplemap {
 
@@ -35,8 +35,7 @@ class Surveyor {
   const std::unique_ptr<Survey> survey_;
   Micros began_at_;  // to look for programs
   absl::Mutex mutex_;
-  std::deque<std::string> batches_ ABSL_GUARDED_BY(mutex_);
-  size_t bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  SurveyBatches batches_ ABSL_GUARDED_BY(mutex_);
   std::map<OwnerRecord, Traces> traces_ ABSL_GUARDED_BY(mutex_);
   Repeater thread_;
 };
