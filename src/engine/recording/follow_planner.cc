@@ -163,6 +163,7 @@ void FollowPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
     for (const auto& [key, seen] : known.keys) {
       pb::Recording::Follow& follow = *recording.add_follows();
       follow.set_owner(key);
+      follow.mutable_services()->Assign(identity.first.begin(), identity.first.end());
       follow.set_until_us(known.until);
       if (period > 1) follow.set_period(period);
     }

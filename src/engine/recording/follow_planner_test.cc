@@ -88,6 +88,7 @@ TEST_F(Following, AUnixSocketsServerIsFollowedWithItsClient) {
 TEST_F(Following, ABusyOwnerIsFollowedAsFarAsItsRequestsAreRecordedAndSmallChangesMakeNoNewPlan) {
   Run(1, 10 * kChannelLimit);
   EXPECT_EQ(recording_.follows(0).until_us(), kWholeSpan / 10);
+  EXPECT_THAT(recording_.follows(0).services(), testing::ElementsAre(kApp));
   Run(20, 11 * kChannelLimit);
   EXPECT_EQ(recording_.follows(0).until_us(), kWholeSpan / 10);
   Run(40, kChannelLimit / 2);

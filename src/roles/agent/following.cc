@@ -31,6 +31,10 @@ void Following::SetPlan(const pb::HostPlan& plan) {
   pb::Recording recording;
   if (!plan.recording().empty() && !recording.ParseFromString(plan.recording(0))) recording.Clear();
   orders_.assign(recording.follows().begin(), recording.follows().end());
+  stopped_.clear();
+  for (const pb::Recording::Follow& order : orders_) {
+    if (order.until_us() == 0) stopped_.insert(order.owner());
+  }
 }
 
 void Following::Begin(SpanId span) {
@@ -43,7 +47,7 @@ void Following::Begin(SpanId span) {
   for (const auto& [id, key, process] : owners_.Processes()) {
     const auto until = untils.find(key);
     if (until != untils.end() && windows.size() < Follower::kMostProcesses)
-      windows.push_back({{id, process.task, process.started_ns}, until->second});
+      windows.push_back({{id, process.task, process.started_ns}, key, until->second});
   }
 }
 
@@ -53,7 +57,8 @@ bool Following::EndWindows(Micros now) {
   for (auto& [span, windows] : windows_) {
     const Micros elapsed = now - SpanStart(span);
     for (Window& window : windows) {
-      if (window.ended || (!is_spent && elapsed < window.until + TailOf(window.until))) continue;
+      const bool is_cut = is_spent || stopped_.contains(window.key);
+      if (window.ended || (!is_cut && elapsed < window.until + TailOf(window.until))) continue;
       window.until = static_cast<Offset>(std::clamp<Micros>(elapsed, 0, window.until));
       some_ended = window.ended = true;
     }

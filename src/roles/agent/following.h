@@ -1,6 +1,6 @@
 // Follows the threads of the owners that the plan names, from just before a span begins until a little after
 // each one's window in it. A span's windows are fixed before it begins, so none of its coins can move them.
-// Only a fault, or the host's bound on events, ends one early.
+// Only a fault, a pause, an exemption or the host's bound on events ends one early.
 #pragma once
 
 #include <functional>
@@ -42,6 +42,7 @@ class Following {
  private:
   struct Window {
     FollowedProcess process;
+    uint32_t key = 0;  // its owner's
     Offset until = 0;
     bool ended = false;
   };
@@ -54,6 +55,7 @@ class Following {
   const Owners& owners_;
   std::optional<Follower> follower_;
   std::vector<pb::Recording::Follow> orders_;
+  std::set<uint32_t> stopped_;  // the keys of the owners whose orders the leader has cut
   std::map<SpanId, std::vector<Window>> windows_;
   SpanId begun_ = 0;
   uint64_t events_before_ = 0;  // that span

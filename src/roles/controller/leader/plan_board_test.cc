@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "plumbing/base/packed_addresses.h"
+#include "proto/recording.pb.h"
 #include "questions/source/packing.h"
 #include "roles/controller/testing/fakes.h"
 
@@ -47,6 +48,31 @@ class Plans : public testing::Test {
   PlanBoard board_{clock_};
   pb::Policy policy_;
 };
+
+TEST_F(Plans, APauseOrAnExemptionStopsTheFollowingOfThreadsWithNoDetector) {
+  pb::Catalog catalog = SmallCatalog(3);
+  catalog.mutable_services(1)->set_hosts(0, "h0");
+  catalog.mutable_services(1)->set_port(81);
+  pb::Recording recording;
+  for (const ServiceId service : {0, 1}) {
+    pb::Recording::Follow& follow = *recording.add_follows();
+    follow.add_services(service);
+    follow.set_until_us(1000);
+  }
+  pb::HostPlan plan;
+  plan.add_recording(recording.SerializeAsString());
+  board_.Post(7, std::make_shared<const Catalog>(catalog), {{0, plan.SerializeAsString()}});
+  const auto windows = [&] {
+    board_.Vouch(policy_, clock_.Steady());
+    const auto pushed = ParseMessage<pb::Recording>(Pushed("h0").recording(0));
+    return std::pair(pushed.follows(0).until_us(), pushed.follows(1).until_us());
+  };
+  EXPECT_THAT(windows(), testing::Pair(1000, 1000));
+  (*policy_.mutable_budget_ppm())["s1"] = 0;
+  EXPECT_THAT(windows(), testing::Pair(1000, 0));
+  policy_.set_paused(true);
+  EXPECT_THAT(windows(), testing::Pair(0, 0));
+}
 
 // Host h0 is asked to hold its calls to s1, and h1 to hold s1's requests, as by shards with two catalogs.
 class Holders : public Plans {

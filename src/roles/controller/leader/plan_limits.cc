@@ -7,6 +7,7 @@
 #include "engine/catalog/pod_network.h"
 #include "engine/catalog/pods.h"
 #include "plumbing/base/packed_addresses.h"
+#include "proto/recording.pb.h"
 #include "roles/controller/registry/settings.h"
 
 namespace ripplemap::controller {
@@ -177,6 +178,16 @@ std::map<std::string, std::set<Address>> AddressesOfOthers(const std::vector<Add
   return others;
 }
 
+// Those whose agents no longer report their programs.
+std::set<HostId> UnheardHosts(const Catalog& catalog) {
+  std::set<HostId> hosts;
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    const pb::SourceHost* node = catalog.NodeOf(id);
+    if (node != nullptr && !node->kubernetes() && !node->doubt().empty()) hosts.insert(id);
+  }
+  return hosts;
+}
+
 }  // namespace
 
 void ClearRules(pb::InstancePlan& instance) {
@@ -212,16 +223,19 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
     : catalog_(&catalog),
       allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()),
       spared_(ExemptHosts(catalog, policy)),
+      unheard_(UnheardHosts(catalog)),
       changing_holder_(std::move(changing_holder)) {
   for (const pb::Catalog::Host& host : catalog.data().hosts()) {
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
     // A shard may still go by a catalog with other holders.
     allow_all_ &= !host.agentless() && host.holder_version() == 0;
   }
-  for (ServiceId id = 0; id < catalog.service_count(); ++id)
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
     budget_ppm_.push_back(ripplemap::BudgetOf(policy, catalog, id));
-  allow_all_ &=
-      spared_.empty() && std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
+    exempt_.push_back(LimitOf(policy, catalog, id) == 0);
+  }
+  allow_all_ &= spared_.empty() && unheard_.empty() &&
+                std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
   std::vector<Address> addresses = AddressesOfExemptPods(catalog, policy);
   pb::HostPlan doubts;
   for (const UntoldPod& pod : UntoldPods(catalog, policy)) {
@@ -256,15 +270,17 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
 }
 
 bool PlanLimits::CutLike(const PlanLimits& other) const {
-  return budget_ppm_ == other.budget_ppm_ && spared_ == other.spared_ &&
-         changing_holder_ == other.changing_holder_ && spared_addresses_ == other.spared_addresses_ &&
-         spared_in_cluster_ == other.spared_in_cluster_ && doubts_ == other.doubts_;
+  return budget_ppm_ == other.budget_ppm_ && exempt_ == other.exempt_ && unheard_ == other.unheard_ &&
+         spared_ == other.spared_ && changing_holder_ == other.changing_holder_ &&
+         spared_addresses_ == other.spared_addresses_ && spared_in_cluster_ == other.spared_in_cluster_ &&
+         doubts_ == other.doubts_;
 }
 
 void PlanLimits::Apply(pb::HostPlan& plan) const {
   const bool is_holder = !catalog_->host(plan.host()).agentless() && !changing_holder_.contains(plan.host());
   for (pb::InstancePlan& instance : *plan.mutable_instances()) {
-    const uint32_t allowed = budget_ppm_.at(instance.service());
+    const bool is_unheard = unheard_.contains(plan.host()) && catalog_->service(instance.service()).leased();
+    const uint32_t allowed = is_unheard ? 0 : budget_ppm_.at(instance.service());
     instance.set_budget_ppm(std::min(instance.budget_ppm(), allowed));
     if (paused_.at(plan.host()) || allowed == 0 || !is_holder) ClearRules(instance);
     RemoveIf(*instance.mutable_on_replies(), [&](const pb::InstancePlan::ReplyRule& rule) {
@@ -273,6 +289,29 @@ void PlanLimits::Apply(pb::HostPlan& plan) const {
   }
   LimitCalls(plan);
   SpareExemptCallers(plan);
+  StopFollowing(plan);
+}
+
+// A detector takes these orders out too, but it may be late or dead.
+void PlanLimits::StopFollowing(pb::HostPlan& plan) const {
+  const bool is_paused = paused_.at(plan.host());
+  const std::span<const ServiceId> services = catalog_->ServicesOn(plan.host());
+  if (!is_paused && std::ranges::none_of(services, [this](ServiceId id) { return exempt_[id]; })) return;
+  // One that has left the host may have been renamed to the exempt one.
+  const auto may_be_exempt = [&](ServiceId id) {
+    return std::ranges::count(services, id) == 0 || exempt_[id];
+  };
+  for (std::string& bytes : *plan.mutable_recording()) {
+    pb::Recording recording;
+    if (!recording.ParseFromString(bytes)) continue;  // nor can the agent read it
+    bool changed = false;
+    for (pb::Recording::Follow& follow : *recording.mutable_follows()) {
+      if (!is_paused && std::ranges::none_of(follow.services(), may_be_exempt)) continue;
+      follow.set_until_us(0);
+      changed = true;
+    }
+    if (changed) bytes = recording.SerializeAsString();
+  }
 }
 
 // The agent lowers each rule to the budget of the instance whose process makes the call.

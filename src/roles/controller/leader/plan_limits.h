@@ -34,7 +34,7 @@ class PlanLimits {
 
   // Lowers the plan's budgets, and removes the rules that would delay an exempt service's requests or calls,
   // that are not for the host to follow, or whose effects nobody would analyse. Its IDs must be in the
-  // catalog.
+  // catalog. It also stops the following of threads in a pause, and of an exempt service's.
   void Apply(pb::HostPlan& plan) const;
   // Whether Apply would leave every plan as it is.
   bool AllowAll() const { return allow_all_; }
@@ -43,13 +43,16 @@ class PlanLimits {
 
  private:
   void LimitCalls(pb::HostPlan& plan) const;
+  void StopFollowing(pb::HostPlan& plan) const;
   void SpareExemptCallers(pb::HostPlan& plan) const;
 
   const Catalog* catalog_ = nullptr;
   bool allow_all_ = true;
   std::vector<uint32_t> budget_ppm_;  // by service
+  std::vector<bool> exempt_;          // likewise
   std::vector<bool> paused_;          // by host
   std::set<HostId> spared_;           // where an exempt service runs
+  std::set<HostId> unheard_;          // whose adopted programs may be others by now, or under other rules
   std::set<HostId> changing_holder_;
   std::optional<std::string> spared_addresses_ = "";  // theirs, packed; nothing if there are too many
   // The same for the nodes of a cluster in which some of them are other pods', by its source.
