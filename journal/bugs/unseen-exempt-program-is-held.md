@@ -12,6 +12,8 @@ State: closed, as a limit
 
 **Rejected.** Sparing every host on which such a program could start would stop all tests once one such rule exists. Doing so only while the rule fits nothing would stop them for a rule that is applied ahead, and still miss the second host.
 
+Refusing a rule with no host would refuse the manual's own examples and most rows of a CMDB, and would leave such a program with no exemption at all. For a gateway or a new address, holding only listed clients while any exemption exists would end all holds on users' requests, on which the proofs of an entry point's calls rest. Neither was built or measured.
+
 **Cost.** While a joined host's agent is down, its calls earn their servers nothing.
 
 **Test.** Expected to fail: `Adopting.KnownIssueAnExemptionWithNoHostSparesNoProgramThatIsYetToBeSeen`. `Adopting.AnExemptionWithNoHostSparesAHostWhoseProgramsAreUnknown` failed before its fix.

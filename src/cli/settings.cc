@@ -5,6 +5,7 @@
 
 #include "cli/cluster_option.h"
 #include "questions/client/control_client.h"
+#include "roles/controller/limits/limits.h"
 
 namespace ripplemap {
 namespace {
@@ -17,15 +18,37 @@ struct SettingsOptions {
   std::vector<std::string> hosts;
 };
 
+std::string DescribeBudget(const std::string& service, uint32_t ppm, const pb::Policy& policy,
+                           Control& cluster) {
+  const auto at_most = [](uint32_t most) {
+    return fmt::format("at most {}% of its requests are held", most / kPpmPerPercent);
+  };
+  controller::Limit limit;
+  try {
+    if (ppm > 0)
+      limit = controller::ImposedOn(service, policy, cluster.GetCatalog(),
+                                    [&] { return cluster.GetMap(kNewestVersion)->catalog(); });
+  } catch (const Error& error) {
+    return fmt::format("its budget is set. Whether a stricter limit applies is unknown: {}", error.what());
+  }
+  if (limit.imposed_ppm >= ppm) return at_most(ppm);
+  return fmt::format("its budget is set, but {}, since {}",
+                     limit.imposed_ppm == 0 ? "it stays exempt" : at_most(limit.imposed_ppm),
+                     limit.inherited_from.empty()
+                         ? "a rule or an annotation says so"
+                         : fmt::format("it has the limit of {}", fmt::join(limit.inherited_from, " and ")));
+}
+
 void SetBudget(const SettingsOptions& options) {
   const uint32_t ppm = ParseBudgetShare("share", options.share);
   pb::SettingsChange change;
   (*change.mutable_budget_ppm())[options.service] = ppm;
-  const pb::Settings settings = ConnectToCluster(options.config)->ChangeSettings(change);
+  const std::unique_ptr<Control> cluster = ConnectToCluster(options.config);
+  const pb::Settings settings = cluster->ChangeSettings(change);
   const auto& budgets = settings.policy().budget_ppm();
   if ((budgets.contains(options.service) ? budgets.at(options.service) : kFullBudgetPpm) != ppm)
     throw Error("this took effect, but someone has set the budget of {} again since", options.service);
-  fmt::print("{}: at most {}% of its requests are held.\n", options.service, ppm / kPpmPerPercent);
+  fmt::print("{}: {}.\n", options.service, DescribeBudget(options.service, ppm, settings.policy(), *cluster));
 }
 
 void SetPaused(const SettingsOptions& options, bool paused) {

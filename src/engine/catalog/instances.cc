@@ -1,6 +1,10 @@
 #include "engine/catalog/instances.h"
 
+#include <absl/strings/strip.h>
+
 #include <algorithm>
+
+#include "engine/catalog/program_names.h"
 
 namespace ripplemap {
 namespace {
@@ -38,6 +42,10 @@ pb::Catalog::Instance ToMessage(const InstanceId& id, const InstanceRow& row) {
   Store(row.container_sockets, *message.mutable_container_sockets());
   message.set_listed_us(row.listed_at);
   message.set_seen_as(row.seen_as);
+  message.mutable_heirs()->Assign(row.heirs.begin(), row.heirs.end());
+  message.set_heirs_version(row.heirs_version);
+  message.mutable_kept_limits()->Assign(row.kept_limits.begin(), row.kept_limits.end());
+  message.set_inherited_version(row.inherited_version);
   return message;
 }
 
@@ -50,11 +58,11 @@ HostInstances::value_type RowIn(const std::string& service, const pb::Catalog::I
            .sockets = SocketsIn(stored.sockets()),
            .container_sockets = SocketsIn(stored.container_sockets()),
            .listed_at = stored.listed_us(),
-           .seen_as = stored.seen_as()}};
-}
-
-bool RunsOn(const Catalog& catalog, ServiceId service, HostId host) {
-  return std::ranges::count(catalog.ServicesOn(host), service) > 0;
+           .seen_as = stored.seen_as(),
+           .heirs = {stored.heirs().begin(), stored.heirs().end()},
+           .heirs_version = stored.heirs_version(),
+           .kept_limits = {stored.kept_limits().begin(), stored.kept_limits().end()},
+           .inherited_version = stored.inherited_version()}};
 }
 
 // A helper of a server that has stopped, such as curl, keeps a lease with no port. Servers with no unit or
@@ -89,16 +97,11 @@ std::set<ServiceSocket> Untaken(const Catalog& catalog, HostId host, const std::
   return untaken;
 }
 
-// With no unit or container, it takes the very same processes at one of the same ports.
-bool AreOneWorkload(const HostInstances::value_type& a, const HostInstances::value_type& b) {
-  if (a.first.HasWorkload() || b.first.HasWorkload()) return a.first.SharesWorkload(b.first);
-  const Traces& one = a.second.traces;
-  const Traces& other = b.second.traces;
-  return !one.commands.empty() && one.commands == other.commands &&
-         std::ranges::find_first_of(one.ports, other.ports) != one.ports.end();
-}
-
 }  // namespace
+
+std::string InstanceId::WorkloadName() const {
+  return container + std::string(absl::StripSuffix(unit, std::string(kServiceUnit)));
+}
 
 void InstanceRow::Update(InstanceRow later) {
   traces.Add(std::move(later.traces));
@@ -107,6 +110,12 @@ void InstanceRow::Update(InstanceRow later) {
   elders.merge(later.elders);
   sockets.merge(later.sockets);
   container_sockets = std::move(later.container_sockets);
+  kept_limits.merge(later.kept_limits);
+  inherited_version = std::max(inherited_version, later.inherited_version);
+  if (later.heirs_version >= heirs_version) {
+    heirs = std::move(later.heirs);
+    heirs_version = later.heirs_version;
+  }
   if (later.listed_at <= listed_at) return;
   listed_at = later.listed_at;
   seen_as = std::move(later.seen_as);
@@ -203,32 +212,6 @@ ServiceId FindWithContainers(const Catalog& catalog, HostId host, const Destinat
     if (ContainerSockets(catalog, service, host).contains({to.address, to.port})) return service;
   }
   return kNoService;
-}
-
-ServiceId PresentNameOf(const Catalog& catalog, ServiceId service, HostId host) {
-  if (service == kNoService || !catalog.service(service).leased() || RunsOn(catalog, service, host))
-    return service;
-  std::set<ServiceId> names;
-  for (const auto& earlier : RowsOf(catalog, service, host)) {
-    for (const ServiceId other : catalog.ServicesOn(host)) {
-      if (std::ranges::any_of(RowsOf(catalog, other, host), std::bind_front(AreOneWorkload, earlier)))
-        names.insert(other);
-    }
-  }
-  return names.size() == 1 ? *names.begin() : service;
-}
-
-ServiceId PresentNameOf(const Catalog& catalog, ServiceId service) {
-  if (!catalog.HostsOf(service).empty()) return service;
-  std::set<ServiceId> names;
-  for (const pb::Catalog::Instance& stored : catalog.service(service).instances()) {
-    for (const std::string& name : stored.hosts()) {
-      const HostId host = catalog.FindHost(name);
-      if (host != kNoHost) names.insert(PresentNameOf(catalog, service, host));
-    }
-  }
-  names.erase(service);
-  return names.size() == 1 ? *names.begin() : service;
 }
 
 }  // namespace ripplemap

@@ -11,7 +11,7 @@
 //    other hosts have taken all of its host's addresses, or when its host is retired.
 // 4. A row's traces, sockets and earlier names only grow, so nothing but an order widens what may be held.
 // 5. A row goes when its host or service is retired, or when newer workloads of its service have replaced it
-//    on its host, and only if no limit rests on it. See ForgetSpareRows.
+//    on its host, and only if no limit and no renaming rests on it. See ForgetSpareRows.
 // 6. A pod has no row, since its cluster keeps its limits and selects its rules by label. Its lease is
 //    forgotten an hour after its end, so rollouts don't grow the table.
 // 7. The operator's file says where a listed service runs. Such an instance has a row only for what the file
@@ -34,6 +34,8 @@ struct InstanceId {
   std::string container;
 
   bool HasWorkload() const { return !unit.empty() || !container.empty(); }
+  // Its container, or its unit without the suffix.
+  std::string WorkloadName() const;
   bool SharesWorkload(const InstanceId& other) const {
     return HasWorkload() && unit == other.unit && container == other.container;
   }
@@ -51,9 +53,13 @@ struct InstanceRow {
   std::set<ServiceSocket> container_sockets;
   Micros listed_at = 0;
   std::string seen_as;
+  std::set<std::string> heirs;  // see renamings.h
+  uint32_t heirs_version = 0;
+  std::set<std::string> kept_limits;
+  uint32_t inherited_version = 0;
 
-  // Takes `later`'s container sockets, since a container's old address soon goes to another. All else adds
-  // up.
+  // Takes `later`'s container sockets, since a container's old address soon goes to another, and the newer
+  // list of heirs. All else adds up.
   void Update(InstanceRow later);
   friend bool operator==(const InstanceRow&, const InstanceRow&) = default;
 };
@@ -83,11 +89,5 @@ std::set<ServiceSocket> ContainerSockets(const Catalog& catalog, ServiceId servi
 
 // The service that takes a request which has arrived on the host, also at a listed container's own address.
 ServiceId FindWithContainers(const Catalog& catalog, HostId host, const Destination& to);
-
-// The name under which an adopted service's workload now runs on the host, after a rule or the operator's
-// file has renamed it. Any other service comes back as it is.
-ServiceId PresentNameOf(const Catalog& catalog, ServiceId service, HostId host);
-// The same for all its hosts, if it runs on none any more and has just one new name.
-ServiceId PresentNameOf(const Catalog& catalog, ServiceId service);
 
 }  // namespace ripplemap

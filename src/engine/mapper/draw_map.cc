@@ -11,6 +11,7 @@
 #include "engine/budget/budget.h"
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
+#include "engine/catalog/renamings.h"
 #include "engine/depends/obstacle.h"
 #include "engine/mapper/common/rounding.h"
 #include "engine/mapper/common/timestamps.h"
@@ -259,7 +260,7 @@ pb::Serving ServingOf(const MapSources& sources, ServiceId service) {
 }
 
 void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
-  if (sources.catalog.service(service).retired()) return;
+  if (IsGone(sources.catalog, service)) return;
   const std::string& name = sources.catalog.service(service).name();
   if (const pb::Serving serving = ServingOf(sources, service)) (*map.mutable_serving())[name] = serving;
   const RateSum requests = RequestsTo(sources, service);

@@ -218,6 +218,16 @@ TEST_F(Rules, AreUncheckedOnceTheirServiceIsRenamed) {
   EXPECT_EQ(Verdict("to: 'orders'"), kUnchecked);
 }
 
+TEST_F(Rules, AreUncheckedIfTheyHaveTheFormerNameOfAnAdoptedService) {
+  pb::Catalog::Service& former = *map_.mutable_catalog()->add_services();
+  former.set_name("books");
+  former.set_leased(true);
+  former.add_instances()->add_heirs("ledger");
+  for (const char* rule :
+       {"to: 'books'", "to: 'book*'", "from: 'books' to: 'auth'", "to: 'auth' except: 'books'"})
+    EXPECT_EQ(Verdict(rule), kUnchecked) << rule;
+}
+
 TEST_F(Rules, DoNotExceptAClientByAPatternForServices) {
   pb::Unexplained& client = AddSeen(map_, "", "ledger");
   client.set_client_address("192.0.2.9");

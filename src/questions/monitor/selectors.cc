@@ -46,6 +46,7 @@ void SelectorIndex::AddFits(const std::string& pattern, const ByText& texts, std
 }
 
 std::vector<ServiceId> SelectorIndex::InAnyCase(const std::string& selector) const {
+  graph_.RefuseFormer(selector);
   std::vector<ServiceId> fits;
   if (selector.find('*') != std::string::npos) AddFits(Folded(selector), names_, fits);
   if (const ServiceId named = graph_.Find(selector); named != kNoService) fits.push_back(named);

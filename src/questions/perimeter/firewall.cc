@@ -40,6 +40,7 @@ Firewall::Firewall(const Perimeter& perimeter)
       marks_(MarksByHost(perimeter, rules_)),
       wildcards_(HostsByWildcard(perimeter)),
       needs_tracking_(NeedsTracking(perimeter)),
+      why_unguarded_(WhyUnguarded(perimeter)),
       verdicts_(perimeter, [this](const Unproven& traffic) { return LetsThrough(traffic); }) {}
 
 std::vector<std::string> Firewall::Limits(const Target& target) const {
@@ -73,8 +74,15 @@ std::vector<std::string> Firewall::Limits(const Target& target) const {
   return limits;
 }
 
+void Firewall::RequireGuards() const {
+  if (!why_unguarded_.empty())
+    throw Error("no rules are written, since loading them would only lift those in force: {}",
+                why_unguarded_);
+}
+
 std::string Firewall::ToNftables(const Target& target) const {
   CheckRuleName(target.name);
+  RequireGuards();
   const std::string rules = WriteNftables(perimeter_, target);
   if (!target.trial) verdicts_.RequireDecided();
   return verdicts_.Preamble(Limits(target), target.host) + rules;

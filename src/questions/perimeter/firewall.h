@@ -28,8 +28,10 @@ class Firewall {
   const Perimeter& perimeter() const { return perimeter_; }
   const Verdicts& verdicts() const { return verdicts_; }
 
+  // Throws Error if the rules would guard nothing, or nothing of a service that the request names.
+  void RequireGuards() const;
   // A script for `nft -f`, which replaces the target's table in one step. Throws Undecided, unless it is for
-  // a trial, or Error if the name is bad.
+  // a trial, or Error if the name is bad or the rules would guard nothing.
   std::string ToNftables(const Target& target) const;
 
   // Those of `sources` that get through the rules of both hosts.
@@ -48,6 +50,7 @@ class Firewall {
   const std::vector<Marks> marks_;  // by host
   const std::map<Destination, std::vector<HostId>> wildcards_;
   const bool needs_tracking_;
+  const std::string why_unguarded_;
   const Verdicts verdicts_;
 };
 

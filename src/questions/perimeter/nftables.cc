@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/instances.h"
 #include "plumbing/base/error.h"
 #include "questions/perimeter/nft_egress.h"
 #include "questions/perimeter/nft_refusal.h"
@@ -113,6 +114,10 @@ std::string WriteNftables(const Perimeter& perimeter, const Target& target) {
   return nft::Write(guards, nft::Merged(guards));
 }
 
+bool HasRulesFor(std::string_view script, ServiceId id) {
+  return script.find(fmt::format("chain service_{} {{", id)) != std::string_view::npos;
+}
+
 Ruleset ModelOf(const Perimeter& perimeter) {
   const nft::Guards guards(perimeter, {});
   std::map<Address, Marks> marks;
@@ -120,6 +125,25 @@ Ruleset ModelOf(const Perimeter& perimeter) {
   Ruleset model = std::move(ReadNftables(text, kDefaultRuleName).front());
   model.Give(std::move(marks));
   return model;
+}
+
+std::string WhyUnguarded(const Perimeter& perimeter) {
+  const query::Graph& graph = perimeter.graph();
+  for (const std::string& name : perimeter.request().services) {
+    const ServiceId id = graph.Find(name);
+    if (perimeter.clusters().OfService(id) == nullptr && graph.HostsOf(id).empty() &&
+        StoppedInstances(graph.catalog(), id).empty()) {
+      return fmt::format("{:?} runs nowhere, and its hosts are gone or have given its ports to others", name);
+    }
+  }
+  const auto guards_any = [&](HostId host) {
+    return !nft::Guards(perimeter, {.host = host}).services.empty();
+  };
+  if (guards_any(kNoHost) ||
+      std::ranges::any_of(perimeter.hosts(), [&](HostId id) { return perimeter.IsSealed(id); }) ||
+      std::ranges::any_of(perimeter.stopped(), [&](const auto& host) { return guards_any(host.first); }))
+    return "";
+  return "no service inside has a port that other hosts can call, and no host's own calls are limited";
 }
 
 bool NeedsTracking(const Perimeter& perimeter) { return nft::MayTranslate(nft::Guards(perimeter, {})); }

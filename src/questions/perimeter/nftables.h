@@ -35,12 +35,18 @@ inline constexpr std::string_view kUnnotedChain = "unnoted";
 // perimeter names. Throws Error if the target's hosts can't share a file.
 std::string WriteNftables(const Perimeter& perimeter, const Target& target);
 
+// Whether such a script guards the service.
+bool HasRulesFor(std::string_view script, ServiceId id);
+
 // A script that deletes the table, if it is there.
 std::string LiftNftables(const Target& target);
 
 // What the hosts' own files do, as one table that tells the hosts apart by marks. To write and read each file
 // would cost the square of the perimeter's size.
 Ruleset ModelOf(const Perimeter& perimeter);
+
+// Why the rules would leave out a service that the request names, or limit no call at all; or "".
+std::string WhyUnguarded(const Perimeter& perimeter);
 
 // Whether loading the rules turns connection tracking on.
 bool NeedsTracking(const Perimeter& perimeter);

@@ -58,6 +58,8 @@ bool IsRetired(const query::Graph& graph, const std::string& client, const std::
 std::optional<Passage> ReadPassage(const query::Graph& graph, const std::string& line) {
   const std::pair<std::string, std::string> ends = absl::StrSplit(line, absl::MaxSplits(kArrow, 1));
   if (ends.second.empty()) throw Error("it must look like \"service orders -> ledger\"");
+  graph.RefuseFormer(ends.second);
+  if (const auto [type, name] = SplitClient(ends.first); type == "service") graph.RefuseFormer(name);
   if (IsRetired(graph, ends.first, ends.second)) return std::nullopt;
   Passage passage = {.server = ParseServer(ends.second)};
   ReadClient(graph, ends.first, passage);

@@ -151,6 +151,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   for (const ServiceId id : graph.services()) {
     if (inside_[id]) AddMember(id);
   }
+  AddRenamings();
   AddHosts();
   for (const Passage& passage : list_.allowed) AddReviewed(passage);
   for (const std::string& warning : list_.warnings) summary_.add_warnings(warning);
@@ -252,6 +253,13 @@ void Perimeter::AddReviewed(const Passage& passage) {
   }
 }
 
+void Perimeter::AddStopped(ServiceId id, HostId host, const std::set<ServiceSocket>& sockets) {
+  stopped_.try_emplace(host);
+  for (const ServiceSocket& socket : sockets) {
+    if (!IsOfUnlistedProgram(graph_, host, socket)) stopped_[host].try_emplace(socket, id);
+  }
+}
+
 void Perimeter::AddMember(ServiceId id) {
   summary_.add_services(graph_.name(id));
   for (const HostId host : graph_.HostsOf(id)) {
@@ -260,12 +268,7 @@ void Perimeter::AddMember(ServiceId id) {
       if (socket.shared) shared_sockets_.emplace(id, socket);
     }
   }
-  for (const auto& [host, sockets] : StoppedInstances(graph_.catalog(), id)) {
-    stopped_.try_emplace(host);
-    for (const ServiceSocket& socket : sockets) {
-      if (!IsOfUnlistedProgram(graph_, host, socket)) stopped_[host].try_emplace(socket, id);
-    }
-  }
+  for (const auto& [host, sockets] : StoppedInstances(graph_.catalog(), id)) AddStopped(id, host, sockets);
   Member& member = members_[id];
   for (const Call& call : graph_.Callers(id)) {
     if (call.edge == nullptr && !inside_[call.other]) summary_.set_seen_in(summary_.seen_in() + 1);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/catalog/renamings.h"
 #include "proto/answers.pb.h"
 #include "questions/perimeter/clusters.h"
 #include "questions/perimeter/doubts.h"
@@ -108,6 +109,9 @@ class Perimeter {
   // starts.
   using Stopped = std::map<HostId, std::map<ServiceSocket, ServiceId>>;
   const Stopped& stopped() const { return stopped_; }
+  // The members' instances that have taken a name which is not inside.
+  const std::vector<Renaming>& left() const { return left_; }
+  std::string Describe(const Renaming& left) const;
   // Where the member listens at its containers' own addresses, beyond what the catalog lists.
   std::set<ServiceSocket> ContainerSocketsOf(ServiceId id, HostId host) const;
   bool HostsAMember(HostId id) const { return id != kNoHost && hosts_a_member_[id]; }
@@ -153,6 +157,8 @@ class Perimeter {
   // Warns of an edge whose other end is retired.
   bool IsGone(const query::Call& call);
   void AddMember(ServiceId id);
+  void AddStopped(ServiceId id, HostId host, const std::set<ServiceSocket>& sockets);
+  void AddRenamings();
   void AddHosts();
   void AddReviewed(const Passage& passage);
   void AddChannel(const query::Channel& channel);
@@ -192,6 +198,7 @@ class Perimeter {
   const Passages denied_;
   std::vector<bool> hosts_a_member_;  // by host
   Stopped stopped_;
+  std::vector<Renaming> left_;
   std::vector<HostId> hosts_;
   AddressSet inside_addresses_;
   std::set<std::pair<ServiceId, ServiceSocket>> shared_sockets_;

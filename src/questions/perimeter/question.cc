@@ -42,6 +42,9 @@ Written WriteNftablesFile(const query::Graph& graph, const Question& question) {
   const Perimeter perimeter(graph, question.request);
   const Firewall firewall(perimeter);
   const HostId host = question.hosts.empty() ? kNoHost : RequireHost(graph, question.hosts.front());
+  const auto left = std::ranges::find(perimeter.left(), host, &Renaming::host);
+  if (left != perimeter.left().end() && !perimeter.HostsAMember(host) && !perimeter.stopped().contains(host))
+    throw Error("no rules are written, since {}", perimeter.Describe(*left));
   const Target target = {question.name, host, question.trial};
   Written written = {firewall.ToNftables(target), WarningsOf(firewall.verdicts())};
   WarnIfOutside(perimeter, target, written);
@@ -122,6 +125,7 @@ Written WriteForEachHost(const query::Graph& graph, const Question& question,
   CheckRuleName(question.name);
   const Perimeter perimeter(graph, question.request);
   const Firewall firewall(perimeter);
+  firewall.RequireGuards();
   const auto path_of = [&](HostId host, bool trial) {
     return folder / FolderOf(graph.catalog().host(host).name()) /
            (question.name + (trial ? "_trial.nft" : ".nft"));
@@ -149,6 +153,15 @@ Written WriteForEachHost(const query::Graph& graph, const Question& question,
   }
   std::map<HostId, std::string> files;
   for (const auto& [host, target] : targets) files[host] = FileOf(firewall, target);
+  for (const Renaming& left : perimeter.left()) {
+    const std::string& host = graph.catalog().host(left.host).name();
+    if (files.contains(left.host) && std::ranges::count(question.hosts, host) == 0 && !question.trial &&
+        exists(path_of(left.host, false)) && HasRulesFor(ReadFile(path_of(left.host, false)), left.from) &&
+        !HasRulesFor(files.at(left.host), left.from)) {
+      throw Error("no rules are written, since {}. Add it, or lift its rules with --host {}",
+                  perimeter.Describe(left), host);
+    }
+  }
 
   for (const auto& [host, text] : files) {
     const std::filesystem::path path = path_of(host, question.trial);

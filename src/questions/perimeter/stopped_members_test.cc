@@ -150,6 +150,89 @@ TEST_F(StoppedMember, ACallerOnASilentHostIsStillAdmitted) {
   EXPECT_TRUE(Blocks(question_.request, "10.0.9.4", "10.0.9.1", 4321));
 }
 
+// On host one, s has been renamed to t.
+class RenamedMember : public StoppedMember {
+ protected:
+  void Rename(const std::string& of_row_on_two, const std::string& more = "") {
+    Merge(fmt::format(R"(catalog {{
+        hosts {{ name: "one" addresses: "10.0.9.1" }} hosts {{ name: "two" addresses: "10.0.9.2" }}
+        services {{ name: "s" leased: true instances {{ hosts: "one" traces {{ ports: 4321 }} heirs: "t" }}
+                    instances {{ hosts: "two" traces {{ ports: 4321 }} {} }} }}
+        services {{ name: "t" leased: true instances {{ hosts: "one" traces {{ ports: 4321 }} }} }}
+        leases {{ workloads {{ name: "s" }} workloads {{ name: "t" }}
+                  instances {{ id: "1" workload: "t" host: "one" {} }} }} {} }})",
+                      of_row_on_two, kRunning, more));
+  }
+  const std::string heir_ = R"(heirs: "t")";
+  const std::string lease_on_two_ =
+      R"(leases { instances { id: "2" workload: "s" host: "two" )" + kRunning + "} }";
+};
+
+TEST_F(RenamedMember, ItsOldNameIsAnErrorThatNamesItsHeir) {
+  const auto names_heir = testing::ThrowsMessage<Error>(HasSubstr(R"("s" has been renamed to "t")"));
+  for (const std::string& unheard : {std::string(), lease_on_two_}) {
+    Rename(heir_, unheard);
+    question_.request = {.services = {"s"}};
+    EXPECT_THAT([&] { WriteFiles(); }, names_heir);
+    for (const char* line : {"service s -> ledger", "deny host one -> s"}) {
+      question_.request = {.services = {"t"}, .reviewed = {line}};
+      EXPECT_THAT([&] { WriteFiles(); }, names_heir);
+    }
+  }
+}
+
+TEST_F(RenamedMember, IsStillGuardedWhereItHasYetToRunUnderItsNewName) {
+  question_.request.services = {"t"};
+  for (const std::string& unheard : {std::string(), lease_on_two_}) {
+    Rename(heir_, unheard);
+    WriteFiles();
+    EXPECT_TRUE(IsGuarded());
+    EXPECT_THAT(WriteFor("two").text, HasSubstr("10.0.9.2 . 4321 : jump"));
+  }
+}
+
+TEST_F(RenamedMember, AnInstanceThatWasSplitOffKeepsItsRulesUntilItsHostIsNamed) {
+  Rename("", lease_on_two_);
+  const auto names_heir = HasSubstr("on one, what ran as s is now t");
+  EXPECT_THAT([&] { WriteFor("one"); }, testing::ThrowsMessage<Error>(names_heir));
+  EXPECT_THAT([&] { WriteFiles(); }, testing::ThrowsMessage<Error>(names_heir));
+  EXPECT_THAT(ReadFile(folder_.path() / "one/a.nft"), HasSubstr("4321"));
+  question_.hosts = {"one"};
+  WriteFiles();
+  question_.hosts.clear();
+  EXPECT_THAT(WriteFiles().warnings, Contains(names_heir));
+  EXPECT_THAT(ReadFile(folder_.path() / "one/a.nft"), Not(HasSubstr("4321")));
+}
+
+TEST_F(RenamedMember, ACallThatIsDeclaredByItsOldNameIsAdmitted) {
+  Rename(heir_, R"(declared { from: "orders" to: "s" } declared { from: "s" to: "ledger" })");
+  EXPECT_TRUE(Perimeter(graph_, {.services = {"t"}})
+                  .members()
+                  .begin()
+                  ->second.clients.services.contains(graph_.Find("orders")));
+  EXPECT_TRUE(Perimeter(graph_, {.services = {"ledger"}})
+                  .members()
+                  .begin()
+                  ->second.clients.services.contains(graph_.Find("t")));
+}
+
+TEST_F(StoppedMember, NoRulesAreWrittenThatGuardNothing) {
+  const std::string hosts =
+      R"(hosts { name: "one" addresses: "10.0.9.1" } hosts { name: "two" addresses: "10.0.9.2" })";
+  Merge(
+      "catalog {" + hosts +
+      R"(services { name: "next" hosts: "two" port: 4321 } services { name: "job" hosts: "one" program { unit: "job" } }
+      services { name: "s" leased: true instances { hosts: "two" traces { ports: 4321 } } } })");
+  for (const Names& services : {Names{"s"}, Names{"s", "ledger"}, Names{"job"}}) {
+    question_.request.services = services;
+    EXPECT_THAT([&] { WriteFiles(); }, testing::ThrowsMessage<Error>(HasSubstr("would only lift")));
+    EXPECT_THAT([&] { WriteFor("two"); }, testing::ThrowsMessage<Error>(HasSubstr("would only lift")));
+  }
+  EXPECT_TRUE(IsGuarded());
+  question_.request.egress = true;
+  EXPECT_THAT(WriteFor("one").text, HasSubstr("chain leaving"));
+}
+
 class StoppedMemberBesideAnother : public StoppedMember {
  protected:
   void Stop(const std::string& of_map = "") {

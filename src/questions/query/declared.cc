@@ -28,7 +28,7 @@ void EraseReached(const Graph& graph, ServiceId start, bool by_optional,
 std::vector<std::pair<ServiceId, ServiceId>> FindOptionalLeaps(const Graph& graph) {
   std::vector<ServiceId> callers;
   std::vector<ServiceId> callees;
-  for (const pb::Catalog::DeclaredCall& call : graph.map().catalog().declared()) {
+  for (const pb::Catalog::DeclaredCall& call : graph.declared()) {
     const auto [from, to] = std::pair(graph.Find(call.from()), graph.Find(call.to()));
     if (!call.optional() || from == kNoService || to == kNoService) continue;
     callers.push_back(from);

@@ -53,7 +53,7 @@ std::vector<Exported> LinesOf(const Graph& graph, std::span<const std::string> k
       line.declared = FindDeclared(graph, graph.Find(line.from), graph.Find(line.to));
     if (line.doubt() == pb::CONFIRMED) shown.insert(line.declared);
   }
-  for (const pb::Catalog::DeclaredCall& call : graph.map().catalog().declared()) {
+  for (const pb::Catalog::DeclaredCall& call : graph.declared()) {
     if (wants("declared") && !shown.contains(&call) &&
         FindDeclared(graph, graph.Find(call.from()), graph.Find(call.to())) == &call)
       lines.push_back({.from = call.from(), .to = call.to(), .kind = "declared", .declared = &call});

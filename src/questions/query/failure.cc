@@ -70,6 +70,7 @@ class FailureFinder {
   }
 
   bool TryService(std::string& name) {
+    graph_.RefuseFormer(name);
     ServiceId id = graph_.Find(name);
     if (id == kNoService) id = ServiceAt(catalog_, name);
     if (id == kNoService) return false;

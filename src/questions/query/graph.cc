@@ -8,6 +8,7 @@
 #include <atomic>
 #include <iterator>
 
+#include "engine/catalog/renamings.h"
 #include "engine/catalog/transport.h"
 #include "questions/query/declared.h"
 #include "questions/query/implied_waits.h"
@@ -112,17 +113,18 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
   nodes_.reserve(catalog_.service_count());
   by_name_.reserve(catalog_.service_count());
   for (const pb::Catalog::Service& service : map_->catalog().services()) {
-    if (!service.retired()) by_name_.emplace(service.name(), nodes_.size());
-    if (service.retired() && catalog_.FindService(service.name()) == kNoService)
-      retired_.insert(service.name());
+    const auto id = static_cast<ServiceId>(nodes_.size());
     nodes_.push_back({&service});
+    if (service.retired() && catalog_.FindService(service.name()) != kNoService) continue;
+    if (!HeirsOf(catalog_, id).empty()) former_.emplace(service.name(), id);
+    if (IsGone(catalog_, id)) {
+      retired_.insert(service.name());
+    } else {
+      by_name_.emplace(service.name(), id);
+    }
   }
   IndexEdges();
-  for (const pb::Catalog::DeclaredCall& call : map_->catalog().declared()) {
-    const auto [from, to] = std::pair(Find(call.from()), Find(call.to()));
-    if (from != kNoService && to != kNoService && from != to)
-      nodes_[to].declared_callers.emplace_back(from, &call);
-  }
+  IndexDeclared();
   const auto intern_ends = [this](const auto& pairs) {
     for (const auto& pair : pairs) {
       Intern(pair.from());
@@ -198,6 +200,29 @@ void Graph::IndexEdges() {
     if (arc.other == kNoService) arc.other = Intern(arc.edge->to());
     nodes_[from].outgoing.push_back(arc);
     nodes_[arc.other].incoming.push_back({from, arc.kind, arc.edge});
+  }
+}
+
+void Graph::IndexDeclared() {
+  const auto present_names = [this](const std::string& name) {
+    if (!former_.contains(name)) return std::vector{name};
+    std::vector<std::string> names;
+    for (const ServiceId heir : HeirsOf(catalog_, former_.at(name))) names.push_back(this->name(heir));
+    // A silent host may still have an instance under the former name.
+    if (!IsRetired(name)) names.push_back(name);
+    return names;
+  };
+  for (const pb::Catalog::DeclaredCall& written : map_->catalog().declared()) {
+    for (const std::string& caller : present_names(written.from())) {
+      for (const std::string& callee : present_names(written.to())) {
+        pb::Catalog::DeclaredCall& call = *declared_.Add() = written;
+        call.set_from(caller);
+        call.set_to(callee);
+        const auto [from, to] = std::pair(Find(caller), Find(callee));
+        if (from != kNoService && to != kNoService && from != to)
+          nodes_[to].declared_callers.emplace_back(from, &call);
+      }
+    }
   }
 }
 
@@ -512,7 +537,13 @@ ServiceId Graph::Find(const std::string& name) const {
   return found == by_name_.end() ? kNoService : found->second;
 }
 
+void Graph::RefuseFormer(const std::string& name) const {
+  if (const auto former = former_.find(name); former != former_.end())
+    throw NotFound("{}", WhyFormer(catalog_, former->second));
+}
+
 ServiceId Graph::Require(const std::string& name) const {
+  RefuseFormer(name);
   const ServiceId id = Find(name);
   if (id == kNoService) throw UnknownName("service", name, NamesOf(*this, NameType::kService));
   return id;

@@ -145,7 +145,8 @@ class Graph {
   std::span<const std::string> label_keys() const { return label_keys_; }
   std::span<const HostId> HostsOf(ServiceId id) const;
   bool IsUntested(ServiceId id) const { return nodes_[id].untested; }
-  // Whether it has left the catalog, though the map's lists may still name it. False for kNoService.
+  // Whether it has left the catalog or been replaced, though the map's lists may still name it. False for
+  // kNoService.
   bool IsRetired(ServiceId id) const {
     return id != kNoService && id >= catalog_.service_count() && IsRetired(name(id));
   }
@@ -180,8 +181,13 @@ class Graph {
 
   // Returns kNoService if there is none.
   ServiceId Find(const std::string& name) const;
-  // Throws UnknownName.
+  // Throws UnknownName, and as RefuseFormer does.
   ServiceId Require(const std::string& name) const;
+  // Throws NotFound, which names the heirs, if a service has been renamed from this. Call it for each name
+  // that an operator gives.
+  void RefuseFormer(const std::string& name) const;
+  // The catalog's, with their heirs in the place of former names.
+  const google::protobuf::RepeatedPtrField<pb::Catalog::DeclaredCall>& declared() const { return declared_; }
   bool Contains(const ServiceSet& set, const std::string& name) const;
 
  private:
@@ -214,6 +220,7 @@ class Graph {
 
   ServiceId Intern(const std::string& name);
   void IndexEdges();
+  void IndexDeclared();
   void NameChannel(Channel& channel) const;
   void IndexUnexplained();
   void IndexUnlisted();
@@ -247,6 +254,9 @@ class Graph {
   std::vector<bool> partly_watched_;
   absl::flat_hash_map<std::string, ServiceId> by_name_;
   absl::flat_hash_set<std::string> retired_;
+  absl::flat_hash_map<std::string, ServiceId>
+      former_;  // the names that have heirs, with their IDs in the catalog
+  google::protobuf::RepeatedPtrField<pb::Catalog::DeclaredCall> declared_;
   std::unique_ptr<MadeOnce> derived_ = std::make_unique<MadeOnce>();
 };
 

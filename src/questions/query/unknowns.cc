@@ -75,7 +75,7 @@ void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
   note(std::max<ptrdiff_t>(hosts - graph.map().unix_hosts_size(), 0), "host",
        "Unix sockets are not watched there, so local callers may be missing. That takes the agent's default "
        "sensor and Linux 6.3");
-  const auto& declared = graph.map().catalog().declared();
+  const auto& declared = graph.declared();
   const auto misnamed = std::ranges::find_if(declared, [&](const pb::Catalog::DeclaredCall& call) {
     return graph.Find(call.from()) == kNoService || graph.Find(call.to()) == kNoService;
   });

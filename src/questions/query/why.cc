@@ -186,7 +186,7 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
                                       ? fmt::format(" It is {} that calls {}.", to, from)
                                       : fmt::format(" {} also calls {}.", to, from));
   }
-  for (const pb::Catalog::DeclaredCall& declared : graph.map().catalog().declared()) {
+  for (const pb::Catalog::DeclaredCall& declared : graph.declared()) {
     if (declared.from() != from || declared.to() != to) continue;
     why.mutable_verdict()->append(fmt::format(" The catalog declares this call{}, which proves nothing.",
                                               declared.optional() ? " as optional" : ""));

@@ -1,9 +1,11 @@
 #include "engine/mapper/claims/identities.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
 
+#include "engine/catalog/renamings.h"
 #include "engine/mapper/common/timestamps.h"
 
 namespace ripplemap {
@@ -41,7 +43,8 @@ bool IsCorrectedOn(HostId host, const Catalog& before, const Catalog& after, Ser
 
 bool IsCorrected(const Catalog& before, const Catalog& after, ServiceId id) {
   if (before.service(id).retired() && before.service(id).name() != after.service(id).name()) return true;
-  if (before.service(id).leased() && after.service(id).leased()) return false;
+  if (before.service(id).leased() && after.service(id).leased())
+    return !std::ranges::includes(DeparturesFrom(before.service(id)), DeparturesFrom(after.service(id)));
   const std::span<const HostId> hosts = before.HostsOf(id);
   const std::span<const HostId> now_on = after.HostsOf(id);
   if (!hosts.empty() && !now_on.empty() && std::ranges::find_first_of(hosts, now_on) == hosts.end())
@@ -52,9 +55,10 @@ bool IsCorrected(const Catalog& before, const Catalog& after, ServiceId id) {
 // A retired service's is 0.
 uint32_t HashOfEntry(pb::Catalog::Service service) {
   if (service.retired()) return 0;
+  const std::string departures = fmt::to_string(fmt::join(DeparturesFrom(service), "\n"));
   service.clear_labels();
   service.clear_instances();
-  const std::string bytes = service.SerializeAsString();
+  const std::string bytes = service.SerializeAsString() + departures;
   return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size())) | 1;
 }
 

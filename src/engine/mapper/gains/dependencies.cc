@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "engine/catalog/renamings.h"
 #include "engine/mapper/claims/review.h"
 #include "engine/mapper/common/retest.h"
 #include "engine/mapper/common/timestamps.h"
@@ -108,9 +109,9 @@ void Dependencies::Add(const pb::Evidence& evidence, SpanId span) {
 
 void Dependencies::ListTraces(const Catalog& catalog, ServiceId from, pb::Map& map) const {
   const auto service = services_.find(from);
-  if (service == services_.end() || catalog.service(from).retired()) return;
+  if (service == services_.end() || IsGone(catalog, from)) return;
   for (const Steps::Trace& trace : service->second.traces) {
-    if (catalog.service(trace.origin).retired()) continue;
+    if (IsGone(catalog, trace.origin)) continue;
     pb::Trace& listed = *map.add_traces();
     listed.set_from(catalog.service(from).name());
     listed.set_to(catalog.service(trace.origin).name());

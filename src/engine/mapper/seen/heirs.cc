@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "engine/catalog/instances.h"
 #include "engine/catalog/pods.h"
+#include "engine/catalog/renamings.h"
 
 namespace ripplemap {
 namespace {
@@ -94,7 +94,7 @@ ServiceId Heirs::InRenamedCluster(ServiceId service) const {
 }
 
 bool Heirs::IsRenamed(ServiceId service) const {
-  return InRenamedCluster(PresentNameOf(*catalog_, service)) != service;
+  return IsReplaced(*catalog_, service) || InRenamedCluster(service) != service;
 }
 
 Heirs::Services Heirs::OfCalls(ServiceId service, const Destination& socket, HostId seen_on) const {

@@ -3,6 +3,7 @@
 #include "engine/catalog/instances.h"
 #include "engine/catalog/lease_index.h"
 #include "engine/catalog/pods.h"
+#include "engine/catalog/renamings.h"
 #include "engine/core/insert_once.h"
 
 namespace ripplemap {

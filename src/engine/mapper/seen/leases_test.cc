@@ -312,6 +312,7 @@ TEST_F(Adopted, AndThenRenamedItsCallsTakeTheNewName) {
     *data.add_services() = FromText<pb::Catalog::Service>(
         R"(name: "shop" port: 80 hosts: "app" instances { hosts: "app" program { container: "web" } })");
     *data.mutable_services(kFront)->mutable_instances() = data.services().rbegin()->instances();
+    data.mutable_services(kFront)->mutable_instances(0)->add_heirs("shop");
   });
   MoveTo(kNoHost);
   EXPECT_THAT(CallersAfter({}), ElementsAre("shop [shop]"));
@@ -320,6 +321,20 @@ TEST_F(Adopted, AndThenRenamedItsCallsTakeTheNewName) {
   flows_[kData] = {CallsBy({kStore}, kFront)};  // as from a detector that is behind
   Pass(kMinute);
   EXPECT_THAT(map_.unexplained(), Contains(testing::Property(&pb::Unexplained::to, "shop")));
+}
+
+TEST_F(Adopted, AndThenSplitItsEdgesAreStaleUntilTheyAreBorneOut) {
+  Adopt(R"(container: "web")");
+  CallersAfter({CallsBy({kFront}, kStore)});
+  Prove();
+  const auto is_stale = testing::Property(&pb::Edge::stale, true);
+  ASSERT_THAT(map_.edges(), testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::Not(is_stale))));
+  Amend([](pb::Catalog& data) {
+    data.mutable_services(kFront)->MergeFrom(FromText<pb::Catalog::Service>(
+        R"(instances { hosts: "app" } instances { hosts: "data" heirs: "front-staging" })"));
+  });
+  Pass(kSpanLength);
+  EXPECT_THAT(map_.edges(), testing::AllOf(testing::Not(IsEmpty()), testing::Each(is_stale)));
 }
 
 TEST_F(Adopted, ItsServersRowFromBeforeItHadANameIsNoSecondCall) {

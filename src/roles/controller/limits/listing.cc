@@ -40,10 +40,9 @@ std::set<Takeover> TakeoversBy(const pb::Catalog& before, const pb::Catalog& aft
   if (rows.empty()) return {};
   const ListedCatalog earlier(before);
   const ListedCatalog later(after);
-  const AdoptionRules rules(after);
+  const std::map<std::string, Limit> limits = LimitsIn(rows, AdoptionRules(after), policy);
   std::set<Takeover> takeovers;
   for (const pb::Catalog::Host& host : before.hosts()) {
-    const auto limits = LimitsOn(host.name(), rows[host.name()], {rules, policy});
     for (const auto& [key, row] : rows[host.name()]) {
       if (!limits.contains(key.service)) continue;
       const std::set<std::string> had = Takers(earlier, host, row.traces);

@@ -181,6 +181,19 @@ bool AdoptionRules::MayExempt(const std::string& host, const Traces& leased) con
   });
 }
 
+bool AdoptionRules::AllowsByName(const std::string& host, const pb::Sighted& program) const {
+  const auto names = [](const std::string& pattern, const std::string& own) {
+    return !own.empty() && !pattern.empty() && pattern.find('*') == std::string::npos;
+  };
+  return std::ranges::any_of(Candidates(host, TracesOf(program)), [&](int position) {
+    const Rule& rule = at(position);
+    return rule.holds() == Rule::ALLOW &&
+           (rule.port() != 0 || names(rule.unit(), program.program().unit()) ||
+            names(rule.container(), program.program().container())) &&
+           Fits(rule, host, PortsOf(program), [&](const auto& name) { return Names(name, program); });
+  });
+}
+
 std::optional<Rule> AdoptionRules::Judge(const std::string& host, const pb::Sighted& program) const {
   const Traces traces = TracesOf(program);
   std::optional<Rule> verdict;

@@ -23,6 +23,9 @@ class AdoptionRules {
   // What the rules that fit say together, or nothing if none does. For each field and label the first to set
   // it counts, but an exemption counts wherever it stands. Its name has {host} and {name} filled in.
   std::optional<Rule> Judge(const std::string& host, const pb::Sighted& program) const;
+  // Whether one rule both allows holds and has the program's own port, unit or container. A pattern may be
+  // meant for other programs.
+  bool AllowsByName(const std::string& host, const pb::Sighted& program) const;
   // The exemptions that fit none of a map's programs, as a misspelt one doesn't. A lease seldom has its
   // program's command, so a rule that names one is left out.
   std::vector<Rule> IdleExemptions(const pb::Catalog& published) const;
@@ -35,6 +38,7 @@ class AdoptionRules {
   // The positions of the exemptions that fit. Unlike other rules, they go by all of a program's traces.
   std::vector<int> ExemptionsOf(const std::string& host, const Traces& traces) const;
   const Rule& at(int position) const { return catalog_.adopt(position); }
+  uint32_t version() const { return catalog_.version(); }
 
  private:
   // The positions of the rules that may fit, last first.

@@ -86,6 +86,23 @@ Likeness Compare(const InstanceId& key, const Traces& traces, const InstanceId& 
           .script = Meet(scripts, earlier_scripts) || (command && surroundings && lacks_script)};
 }
 
+// Programs with no unit or container share a row, so one of them may leave it while the others run on.
+bool HasMadeWay(const InstanceId& earlier, std::span<const Naming> namings, const Traces& newcomer,
+                bool shares_port) {
+  return std::ranges::none_of(namings, [&](const Naming& naming) {
+    return naming.key() == earlier && !naming.program.lingers() &&
+           (earlier.HasWorkload() || !shares_port ||
+            Meet(LastingTraces(naming.program).ports, newcomer.ports));
+  });
+}
+
+// The row keeps whatever the other service's limit rests on, since that may lie on other hosts.
+void Inherit(const std::string& other, const Background& background, const Orders& orders, InstanceRow& row) {
+  row.inherited_version = orders.rules.version();
+  if (const auto names = background.limited_as.find(other); names != background.limited_as.end())
+    row.kept_limits.insert(names->second.begin(), names->second.end());
+}
+
 void AddSockets(const Naming& naming, InstanceRow& row) {
   using Listener = pb::Catalog::Listener;
   for (const pb::WorkloadPort& port : naming.program.ports()) {
@@ -111,13 +128,20 @@ std::string SeenAs(const pb::Sighted& program) {
       OwnerRecord{.unit = program.unit(), .container = program.container(), .command = program.command()});
 }
 
+bool IsProgramOf(const InstanceId& id, const InstanceRow& row, const Naming& naming) {
+  const InstanceId key = naming.key();
+  if (id.HasWorkload() && key.HasWorkload()) return id.SharesWorkload(key);
+  // A unit in which a second server is found names neither of them, and it may come to name one again.
+  if (id.HasWorkload())
+    return !id.unit.empty() && id.unit == naming.program.unit() && naming.program.container().empty();
+  if (key.HasWorkload() && !row.traces.units.contains(key.unit)) return false;
+  const Traces traces = LastingTraces(naming.program);
+  const bool has_no_port = traces.ports.empty() && row.traces.ports.empty();
+  return Meet(traces.commands, row.traces.commands) && (has_no_port || Meet(traces.ports, row.traces.ports));
+}
+
 HostInstances TracePrograms(const std::string& host, std::span<const Naming> namings,
-                            const HostInstances& known, const Orders& orders,
-                            const std::set<std::string>& unseen) {
-  std::set<InstanceId> running;
-  for (const Naming& naming : namings) {
-    if (!naming.program.lingers()) running.insert(naming.key());
-  }
+                            const HostInstances& known, const Orders& orders, const Background& background) {
   const std::map<std::string, Limit> limits = LimitsOn(host, known, orders);
   HostInstances found;
   for (const Naming& naming : namings) {
@@ -138,20 +162,26 @@ HostInstances TracePrograms(const std::string& host, std::span<const Naming> nam
     row.possible_names.erase(naming.service);
     if (!naming.is_new && row.elders.empty()) continue;
     for (const auto& [other, earlier] : known) {
-      const bool is_elder = row.elders.contains(other.service) && !unseen.contains(other.service);
+      const bool is_elder = row.elders.contains(other.service) && !background.unseen.contains(other.service);
       if (other.service == naming.service || (!naming.is_new && !is_elder)) continue;
       const Likeness like = Compare(key, traces, other, earlier.traces);
-      const bool follows = !running.contains(other);
+      const bool follows = HasMadeWay(other, namings, traces, like.port);
       const bool is_alike = traces.units == earlier.traces.units ? like.command : like.telling_command;
-      if (naming.is_new && (like.place || (follows && like.port && is_alike))) {
-        row.former_names.insert(other.service);
+      const bool was_it = other.service == naming.last_name;
+      if (naming.is_new && (was_it || like.place || (follows && like.port && is_alike))) {
+        // A mere restart inherits nothing anew, but a return to this name does.
+        if (row.former_names.insert(other.service).second || was_it || !row.heirs.empty())
+          Inherit(other.service, background, orders, row);
       }
-      if (!limits.contains(other.service) || row.former_names.contains(other.service)) continue;
+      const bool is_limited = limits.contains(other.service) || background.limited_as.contains(other.service);
+      if (!is_limited || row.former_names.contains(other.service)) continue;
       const bool may_replace = (is_first || is_elder) && (like.within || like.telling_command || like.script);
       // A new version may start before the old one stops.
       const bool is_twin = is_first && !naming.stands_apart;
       if ((follows && like.port) || (may_replace && (follows || is_twin))) {
-        row.possible_names.insert(other.service);
+        if (row.possible_names.insert(other.service).second &&
+            !orders.policy.budget_ppm().contains(naming.service))
+          Inherit(other.service, background, orders, row);
       } else if (may_replace) {
         row.elders.insert(other.service);
       }

@@ -40,13 +40,14 @@ bool HasNewPort(const pb::WorkloadInstance& before, const pb::Sighted& program) 
   });
 }
 
-// A pattern may be meant for other programs.
-bool AllowsByName(const Rule& rule, const pb::Catalog::Program& place) {
-  const auto names = [](const std::string& pattern, const std::string& own) {
-    return !own.empty() && !pattern.empty() && pattern.find('*') == std::string::npos;
-  };
-  return rule.holds() == Rule::ALLOW &&
-         (rule.port() != 0 || names(rule.unit(), place.unit()) || names(rule.container(), place.container()));
+// What the IDs of the program's leases start with, under any name.
+std::string LeasePrefix(const std::string& host, const pb::Sighted& program) {
+  return fmt::format("{}/{}/", host, program.id());
+}
+
+bool IsLeaseOf(const pb::WorkloadInstance& instance, const pb::Sighted& program) {
+  return instance.id().starts_with(LeasePrefix(instance.host(), program)) &&
+         instance.container() == program.program().container();
 }
 
 // The services of the operator's file that have the program or one of its sockets.
@@ -87,6 +88,10 @@ void SaveInstances(const InstanceTable& found, const pb::Policy& policy, const C
   SetInstances(table, catalog);
 }
 
+std::set<std::string> Adopter::InheritedFrom(const pb::Workload& workload) {
+  return absl::StrSplit(LabelOf(workload, kBudgetOf), "; ", absl::SkipEmpty());
+}
+
 Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_warning_(now + kDoubtAfter) {
   TakeCatalog(catalog, now);
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
@@ -98,9 +103,10 @@ Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_w
       const std::string& name = lease->data.host();
       // The last leader may have had no time to save its row, and one of 0.4.0 saved none.
       const Naming naming = {.program = ProgramOf(lease->data), .service = workload->name()};
-      HostInstances found = TracePrograms(name, {&naming, 1}, {}, {*rules_, policy_});
-      found.begin()->second.former_names =
-          absl::StrSplit(LabelOf(*workload, kBudgetOf), "; ", absl::SkipEmpty());
+      HostInstances found = TracePrograms(name, {&naming, 1}, {}, orders());
+      InstanceRow& row = found.begin()->second;
+      row.kept_limits = InheritedFrom(*workload);
+      if (!row.kept_limits.empty()) row.inherited_version = rules_->version();
       if (!table_[name].contains(found.begin()->first) && lease->data.command() != kReopened)
         Remember(name, found);
       if (!lease->term.open()) continue;
@@ -118,15 +124,21 @@ Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_w
     if (!node->doubt().empty())
       host.doubted_before = node->doubted_since_us() != 0 ? node->doubted_since_us() : now;
   }
+  JudgeUnreported();
 }
 
 void Adopter::TakeCatalog(const Catalog& catalog, Micros now) {
   if (catalog.data().version() != catalog_.data().version()) NoteListings(catalog, now);
-  catalog_ = catalog;
+  const Catalog earlier = std::exchange(catalog_, catalog);
   rules_ = std::make_unique<AdoptionRules>(catalog_.data());
   table_ = InstancesIn(catalog_.data());
   for (const auto& [host, found] : std::exchange(unsaved_, {})) Remember(host, found);
+  if (!std::ranges::equal(earlier.data().adopt(), catalog.data().adopt(), MessageDifferencer::Equals)) {
+    RenameByRules(AdoptionRules(earlier.data()));
+    JudgeUnreported();
+  }
   names_ = ServiceNames(table_);
+  exempt_ = ExemptByRules(table_, *rules_);
   for (const pb::Catalog::Host& entry : catalog_.data().hosts()) {
     const bool is_awaited =
         MayAdoptOn(entry, catalog_.data()) && (HostKeys::HasJoined(entry) || rules_->ExemptsOn(entry.name()));
@@ -210,9 +222,8 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
   return report;
 }
 
-bool Adopter::NameListed(HostId id, const Host& host, const pb::Sighted& program,
-                         std::vector<Naming>& namings) const {
-  const std::set<ServiceId> services = ListedAs(catalog_.listed(), id, program);
+void Adopter::NameListed(HostId id, const Host& host, const pb::Sighted& program,
+                         const std::set<ServiceId>& services, std::vector<Naming>& namings) const {
   for (const ServiceId service : services) {
     Naming naming = {.program = program, .service = catalog_.service(service).name()};
     if (const auto listed = listed_at_.find({id, service});
@@ -230,7 +241,12 @@ bool Adopter::NameListed(HostId id, const Host& host, const pb::Sighted& program
     if (is_limited || naming.listed_at != 0 || !naming.container_addresses.empty())
       namings.push_back(std::move(naming));
   }
-  return !services.empty();
+}
+
+std::string Adopter::FreeName(const std::string& wanted) const {
+  const ServiceId namesake = catalog_.FindService(wanted);
+  const bool is_taken = namesake != kNoService && catalog_.service(namesake).source() != kAgentsSource;
+  return is_taken ? wanted + kAdoptedSuffix : wanted;
 }
 
 std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& program) {
@@ -244,17 +260,17 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
   if (!is_service || rule.ignore() || (!HostKeys::HasJoined(host) && !verdict)) return std::nullopt;
 
   const std::string wanted = rule.name().empty() ? names_.Give(program, table_[host.name()]) : rule.name();
-  const ServiceId namesake = catalog_.FindService(wanted);
-  const bool is_taken = namesake != kNoService && catalog_.service(namesake).source() != kAgentsSource;
-  Placed placed = {.wanted_name = wanted, .allowed_by_name = AllowsByName(rule, program.program())};
+  Placed placed = {
+      .wanted_name = wanted,
+      .allowed_by_name = rule.holds() == Rule::ALLOW && rules_->AllowsByName(host.name(), program)};
   pb::Workload& wish = placed.wish;
-  wish.set_name(is_taken ? wanted + kAdoptedSuffix : wanted);
+  wish.set_name(FreeName(wanted));
   *wish.mutable_labels() = rule.labels();
-  wish.set_watched_only(rule.holds() != Rule::ALLOW);
+  wish.set_watched_only(rule.holds() != Rule::ALLOW || HasLostItsOwner(host.name(), program));
   wish.set_longest_request_ms(rule.longest_request_ms());
 
   pb::WorkloadInstance& instance = placed.instance;
-  instance.set_id(fmt::format("{}/{}/{}", host.name(), program.id(), wish.name()));
+  instance.set_id(LeasePrefix(host.name(), program) + wish.name());
   instance.set_workload(wish.name());
   instance.set_host(host.name());
   instance.set_unit(program.program().unit());
@@ -274,20 +290,22 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
   const bool adopts = MayAdoptOn(catalog_.host(id), catalog_.data());
   std::map<std::string, Placed> wanted;
   if (adopts) wanted = host.placed;
+  std::erase_if(wanted, [](const auto& old) { return old.second.is_ignored; });
   if (!host.report || host.silent) return SetLeases(host, std::move(wanted), report);
   // A new agent may leave out what still runs, unless it reports that program or another at its socket.
   std::erase_if(wanted, [&](const auto& old) {
     return host.report->settled() || std::ranges::any_of(host.report->programs(), [&](const auto& program) {
-             const pb::WorkloadInstance& instance = old.second.instance;
-             const bool is_it = old.first.starts_with(fmt::format("{}/{}/", name, program.id())) &&
-                                instance.container() == program.program().container();
-             return is_it || SharesASocket(instance, program);
+             return IsLeaseOf(old.second.instance, program) || SharesASocket(old.second.instance, program);
            });
   });
   std::vector<Naming> namings;
+  std::vector<Naming> present;  // also the listed ones that need no row
   for (const pb::Sighted& program : host.report->programs()) {
-    if (NameListed(id, host, program, namings) || !adopts) continue;
-    const std::optional<Placed> placed = Place(id, program);
+    const std::set<ServiceId> listed = ListedAs(catalog_.listed(), id, program);
+    for (const ServiceId service : listed)
+      present.push_back({.program = program, .service = catalog_.service(service).name()});
+    NameListed(id, host, program, listed, namings);
+    const std::optional<Placed> placed = listed.empty() && adopts ? Place(id, program) : std::nullopt;
     if (!placed) continue;
     const auto before = host.placed.find(placed->instance.id());
     namings.push_back({.program = program,
@@ -296,12 +314,18 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
                        .is_new = before == host.placed.end() || HasNewPort(before->second.instance, program),
                        .stands_apart = placed->allowed_by_name,
                        .container_addresses = {Address()}});
+    for (const auto& [key, old] : host.placed) {
+      if (key != placed->instance.id() && IsLeaseOf(old.instance, program))
+        namings.back().last_name = old.wish.name();
+    }
+    present.push_back(namings.back());
     wanted[placed->instance.id()] = *placed;
   }
   for (const auto& [key, placed] : host.placed) {
     if (!wanted.contains(key)) KeepAddresses(name, placed.instance);
   }
   Trace(name, host, *host.report, namings);
+  RenameAsReported(name, present);
   SetLeases(host, std::move(wanted), report);
 }
 
@@ -336,25 +360,26 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
   auto& labels = *workload.mutable_labels();
   if (!service.instances.empty())
     workload.set_longest_request_ms(service.instances.begin()->second->wish.longest_request_ms());
-  // Nothing is held on a silent host, and no new rule reaches its instances, so they stop no other's holds.
+  // PlanLimits holds nothing on a silent host, so its instances stop no other's holds. Their labels may be
+  // old.
   const bool any_is_heard =
       std::ranges::any_of(service.instances, [](const auto& entry) { return !entry.second->is_unheard; });
   for (const auto& [id, placed] : service.instances) {
     const pb::Workload& wish = placed->wish;
-    labels.insert(wish.labels().begin(), wish.labels().end());
-    if (wish.watched_only() && !(placed->is_unheard && any_is_heard)) workload.set_watched_only(true);
     workload.set_longest_request_ms(LongerRequest(workload.longest_request_ms(), wish.longest_request_ms()));
+    if (placed->is_unheard && any_is_heard) continue;
+    labels.insert(wish.labels().begin(), wish.labels().end());
+    if (wish.watched_only()) workload.set_watched_only(true);
   }
-  std::set<std::string> budget_names;
-  uint32_t budget_ppm = kFullBudgetPpm;
-  for (const auto& [host, limit] : limits_[name]) {
-    budget_ppm = std::min(budget_ppm, limit.imposed_ppm);
-    budget_names.insert(limit.inherited_from.begin(), limit.inherited_from.end());
-  }
+  for (const auto& [id, placed] : service.instances)
+    labels.insert(placed->wish.labels().begin(), placed->wish.labels().end());
+  Limit limit;
+  for (const auto& [host, its] : limits_[name]) limit.Tighten(its);
   workload.clear_budget_ppm();
-  if (budget_ppm < kFullBudgetPpm) workload.set_budget_ppm(budget_ppm);
+  if (limit.imposed_ppm < kFullBudgetPpm) workload.set_budget_ppm(limit.imposed_ppm);
   labels.erase(kBudgetOf);
-  if (!budget_names.empty()) labels[kBudgetOf] = fmt::to_string(fmt::join(budget_names, "; "));
+  if (!limit.inherited_from.empty())
+    labels[kBudgetOf] = fmt::to_string(fmt::join(limit.inherited_from, "; "));
 
   if (service.instances.empty()) {
     absl::Time since = absl::FromUnixSeconds((service.last_seen != 0 ? service.last_seen : now) / kSecond);
@@ -363,7 +388,7 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
     const ServiceId id = catalog_.FindService(name);
     // An exempt one stays, since it may run unseen and its hosts must be spared. Its last report must not
     // be of an exemption either, as the leases keep that for an hour.
-    const bool is_exempt = budget_ppm == 0 || IsExempt(service.told);
+    const bool is_exempt = limit.imposed_ppm == 0 || IsExempt(service.told);
     if ((now - absl::ToUnixMicros(since) > kRetireAfter && !is_exempt) ||
         (id != kNoService && catalog_.service(id).source().empty())) {
       report.add_gone_workloads(name);

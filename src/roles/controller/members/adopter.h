@@ -59,6 +59,7 @@ class Adopter {
     bool allowed_by_name = false;  // a rule has its port, unit or container
     Micros unseen_since = 0;       // set when its host falls silent, until its agent reports it again
     bool is_unheard = false;
+    bool is_ignored = false;  // by a rule that came after its agent last reported it
   };
   struct Host {
     std::optional<pb::HostSurvey> report;
@@ -85,18 +86,27 @@ class Adopter {
 
   static bool IsDueToRetire(const pb::Catalog::Host& host, Micros now);
   static bool IsExempt(const pb::Workload& workload);
+  static std::set<std::string> InheritedFrom(const pb::Workload& workload);
+  Orders orders() const { return {*rules_, policy_, exempt_}; }
 
   void TakeCatalog(const Catalog& catalog, Micros now);
+  // The name itself, unless the operator's file or another source has taken it.
+  std::string FreeName(const std::string& wanted) const;
   std::optional<Placed> Place(HostId id, const pb::Sighted& program);
   void NoteListings(const Catalog& next, Micros now);
-  // Returns whether the file lists the program.
-  bool NameListed(HostId id, const Host& host, const pb::Sighted& program,
-                  std::vector<Naming>& namings) const;
+  void NameListed(HostId id, const Host& host, const pb::Sighted& program,
+                  const std::set<ServiceId>& services, std::vector<Naming>& namings) const;
   void SetLeases(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report);
   void ReviewInstances(const std::string& name, Host& host, Micros now, pb::SourceReport& report);
   void Remember(const std::string& host, const HostInstances& found);
   void KeepAddresses(const std::string& host, const pb::WorkloadInstance& instance);
   void Trace(const std::string& name, Host& host, const pb::HostSurvey& survey, std::span<Naming> namings);
+  Background BackgroundOf(const Host& host, const pb::HostSurvey& survey, const HostInstances& known) const;
+  bool HasLostItsOwner(const std::string& host, const pb::Sighted& program);
+  void JudgeUnreported();
+  void NoteHeirs(const std::string& host, const InstanceId& id, std::set<std::string> heirs);
+  void RenameByRules(const AdoptionRules& earlier);
+  void RenameAsReported(const std::string& host, std::span<const Naming> present);
   bool StaysExempt(const std::string& name, const Host& host, const std::string& service,
                    const Traces& traces) const;
   void ReviewLimits(const std::string& name, Host& host);
@@ -110,6 +120,7 @@ class Adopter {
   std::unique_ptr<const AdoptionRules> rules_;
   InstanceTable table_;
   InstanceTable unsaved_;
+  std::set<std::string> exempt_;  // by the rules, as of the catalog's version
   ServiceNames names_;
   std::map<std::string, std::map<std::string, Limit>>
       limits_;  // by service, and by each host that it has run on

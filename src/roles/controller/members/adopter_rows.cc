@@ -17,10 +17,11 @@ std::string PlaceOf(const pb::Sighted& program) {
 
 // Whether one of the host's programs with that command is under a limit.
 bool LimitsCommand(const std::string& host, const std::string& command, const HostInstances& known,
-                   const Orders& orders) {
+                   const Orders& orders, const Background& background) {
   return std::ranges::any_of(known, [&](const auto& entry) {
     return entry.second.traces.commands.contains(command) &&
-           LimitsOn(host, known, orders).contains(entry.first.service);
+           (background.limited_as.contains(entry.first.service) ||
+            LimitsOn(host, known, orders).contains(entry.first.service));
   });
 }
 
@@ -54,15 +55,23 @@ void Adopter::KeepAddresses(const std::string& host, const pb::WorkloadInstance&
   Remember(host, {{known->first, row}});
 }
 
+Background Adopter::BackgroundOf(const Host& host, const pb::HostSurvey& survey,
+                                 const HostInstances& known) const {
+  Background background;
+  for (const auto& [key, row] : known) {
+    // A new agent may leave out what still runs, unless it has reported that before.
+    if (!survey.settled() && !host.reported.contains(key.service)) background.unseen.insert(key.service);
+    const auto service = services_.find(key.service);
+    if (service == services_.end() || !service->second.told.has_budget_ppm()) continue;
+    (background.limited_as[key.service] = InheritedFrom(service->second.told)).insert(key.service);
+  }
+  return background;
+}
+
 void Adopter::Trace(const std::string& name, Host& host, const pb::HostSurvey& survey,
                     std::span<Naming> namings) {
   const HostInstances& known = table_[name];
-  const Orders orders = {*rules_, policy_};
-  // A new agent may leave out what still runs, unless it has reported that before.
-  std::set<std::string> unseen;
-  for (const auto& [key, row] : known) {
-    if (!survey.settled() && !host.reported.contains(key.service)) unseen.insert(key.service);
-  }
+  const Background background = BackgroundOf(host, survey, known);
   host.reported.clear();
   const std::set<uint32_t> early = std::exchange(host.early_ports, {});
   const std::set<std::string> early_places = std::exchange(host.early_places, {});
@@ -73,12 +82,12 @@ void Adopter::Trace(const std::string& name, Host& host, const pb::HostSurvey& s
                            (naming.program.has_program() && early_places.contains(PlaceOf(naming.program)));
   }
   for (const pb::Sighted& newcomer : survey.newcomers()) {
-    const bool is_free = !LimitsCommand(name, newcomer.command(), known, orders);
+    const bool is_free = !LimitsCommand(name, newcomer.command(), known, orders(), background);
     if (is_free || std::ranges::any_of(newcomer.own_ports(), is_early))
       host.early_ports.insert(newcomer.own_ports().begin(), newcomer.own_ports().end());
     if (is_free || early_places.contains(PlaceOf(newcomer))) host.early_places.insert(PlaceOf(newcomer));
   }
-  HostInstances found = TracePrograms(name, namings, known, orders, unseen);
+  HostInstances found = TracePrograms(name, namings, known, orders(), background);
   ClearTakenAddresses(survey, known, found);
   Remember(name, found);
 }
@@ -103,7 +112,7 @@ void Adopter::ReviewLimits(const std::string& name, Host& host) {
   }
   bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name) ||
                 (host.unknown_until != 0 && rules_->ExemptsAnywhere());
-  std::map<std::string, Limit> limits = LimitsOn(name, table_[name], {*rules_, policy_});
+  std::map<std::string, Limit> limits = LimitsOn(name, table_[name], orders());
   for (const auto& [key, row] : table_[name]) {
     if (StaysExempt(name, host, key.service, row.traces))
       limits[key.service].budget_ppm = limits[key.service].imposed_ppm = 0;

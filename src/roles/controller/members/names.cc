@@ -47,8 +47,7 @@ bool IsNamedForItself(const InstanceId& id, const InstanceRow& row, const std::s
 }  // namespace
 
 ServiceNames::Claim ServiceNames::ClaimOf(const InstanceId& id) {
-  const std::string workload =
-      id.container + std::string(absl::StripSuffix(id.unit, std::string(kServiceUnit)));
+  const std::string workload = id.WorkloadName();
   return {.has_suffix = id.HasWorkload() && id.service != workload,
           .kind = !id.unit.empty()   ? 0
                   : id.HasWorkload() ? 1

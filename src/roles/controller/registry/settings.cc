@@ -4,6 +4,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "engine/catalog/asked_tests.h"
+#include "engine/catalog/renamings.h"
 #include "engine/stats/recompute.h"
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/control.h"
@@ -88,9 +89,26 @@ void NoteNewHolders(const pb::Catalog& current, pb::Catalog& changed) {
   }
 }
 
+bool HasInherited(const pb::Catalog::Service& service) {
+  return std::ranges::any_of(service.instances(), [](const pb::Catalog::Instance& row) {
+    return !row.former_names().empty() || !row.kept_limits().empty();
+  });
+}
+
+void RefuseFormer(const char* command, const std::string& service, const Catalog& catalog) {
+  const ServiceId id = catalog.FindService(service);
+  const std::string why = id == kNoService ? "" : WhyFormer(catalog, id);
+  if (!why.empty()) throw Error("{}: {}", command, why);
+}
+
 void SetBudget(const std::string& service, uint32_t ppm, const Catalog& catalog, pb::Policy& policy) {
   if (ppm > kFullBudgetPpm)
     throw Error("budget for {}: {} ppm is over the limit of {}", service, ppm, kFullBudgetPpm);
+  // The limit of a former name still binds its heirs, so it may be lifted, or said again.
+  const bool is_said = policy.budget_ppm().contains(service) &&
+                       policy.budget_ppm().at(service) < kFullBudgetPpm &&
+                       (ppm == kFullBudgetPpm || ppm == policy.budget_ppm().at(service));
+  if (!is_said) RefuseFormer("budget", service, catalog);
   if (catalog.FindService(service) == kNoService) {
     if (!policy.budget_ppm().contains(service))
       throw Error("budget for {}: the catalog has no such service", service);
@@ -106,8 +124,11 @@ void SetBudget(const std::string& service, uint32_t ppm, const Catalog& catalog,
   const ServiceId id = catalog.FindService(service);
   if (ppm == kFullBudgetPpm && (id == kNoService || !catalog.service(id).leased())) {
     policy.mutable_budget_ppm()->erase(service);
+    policy.mutable_budget_version()->erase(service);
   } else {
     (*policy.mutable_budget_ppm())[service] = ppm;
+    if (HasInherited(catalog.service(id)))
+      (*policy.mutable_budget_version())[service] = catalog.data().version();
   }
 }
 
@@ -168,11 +189,11 @@ pb::Blob SetCatalog(const pb::Catalog& catalog, pb::StoredSettings& stored) {
 void ApplyChange(const pb::SettingsChange& change, const Catalog& catalog, pb::Settings& settings) {
   settings.set_revision(settings.revision() + 1);
   pb::Policy& policy = *settings.mutable_policy();
-  const size_t limited = policy.budget_ppm().size();
+  const size_t limited = policy.budget_ppm().size() + policy.budget_version().size();
   if (change.has_paused()) policy.set_paused(change.paused());
   if (change.has_paused() && !change.paused()) settings.set_resumed_revision(settings.revision());
   for (const auto& [service, ppm] : change.budget_ppm()) SetBudget(service, ppm, catalog, policy);
-  if (policy.budget_ppm().size() > limited) RequireRoom(policy);
+  if (policy.budget_ppm().size() + policy.budget_version().size() > limited) RequireRoom(policy);
   if (!change.has_false_rate()) return;
   const bool in_range = change.false_rate() >= kLowestFalseRate && change.false_rate() <= kHighestFalseRate;
   if (!in_range) {
@@ -185,6 +206,7 @@ void ApplyChange(const pb::SettingsChange& change, const Catalog& catalog, pb::S
 void AskForTest(const pb::AskedTest& test, const Catalog& catalog, Micros now, pb::Policy& policy) {
   for (const std::string& name : {test.from(), test.to()}) {
     if (catalog.FindService(name) == kNoService) throw Error("test: the catalog has no service {}", name);
+    RefuseFormer("test", name, catalog);
   }
   if (test.from() == test.to()) throw Error("test: name two different services");
   auto& asked = *policy.mutable_asked();

@@ -120,6 +120,10 @@ void AdoptEntries(const pb::Catalog& entries, pb::Catalog& catalog, Micros forgo
   ReusePlaces(entries, forgotten, catalog);
   Adopt(entries.services(), *catalog.mutable_services(), [](auto& service, auto next) {
     next.mutable_instances()->Swap(service.mutable_instances());
+    // Another source's workload of that name has not been renamed.
+    for (pb::Catalog::Instance& row : *next.mutable_instances()) {
+      if (next.source() != service.source()) row.clear_heirs();
+    }
     service = std::move(next);
   });
   // The source may not have heard of the command yet.
