@@ -19,6 +19,6 @@ State: fixed
 
 **Cost.** A service with many open requests gets few holds on its calls: about one for each fifty times its mean latency. With long polls it may get none.
 
-**Limits.** Any reply ends a request, so requests aren't counted where they overlap on a connection, over UDP, or after the first part of an answer. One that gets no answer is forgotten after five to ten minutes, and one that came before the host's first such plan is not counted. The rest of a second still covers all of those.
+**Limits.** Any reply ends a request, so requests aren't counted where they overlap on a connection, over UDP, or after the first part of an answer. One that gets no answer is forgotten after five to ten minutes, and one that came before the host's first such plan is not counted. The rest of a second still covers all of those. [They have since been closed](../known-requests.md).
 
 **Tests.** `HeldCalls.ARequestThatOutlastsTheRestMeetsOneHoldToo` and `HeldCalls.ACallThatServesABatchIsPaidForByAllOfIt`. In the tester's scene, 100 s with 11 held calls had no request held twice. Its batching caller got no hold in that time.

@@ -63,6 +63,18 @@ TEST_F(PacketTest, AFifthMessageEndsAHoldThoughTheBudgetWouldCoverIt) {
   EXPECT_EQ(path_.programs().counters().cut_holds, 1U);
 }
 
+TEST_F(PacketTest, AClientPaysForEachMessageThatWaitsBehindAHold) {
+  AllowHolds(kEven, 0);
+  Frame last = HeldRequest();
+  SleepFor(kMillisecond);
+  for (int message = 2; message <= 4; ++message) path_.Receive(last = last.Then(kData, 100));
+  const uint64_t trials = path_.instance().trials;
+  for (int i = 0; i < kCreditPerHold - 4; ++i) path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, trials);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, trials + 1);
+}
+
 TEST_F(PacketTest, AClientWhoseReplyWasSentAgainIsLeftAloneForAWhile) {
   AllowHolds(0, 0);
   const Frame request = NewRequest();

@@ -1,6 +1,8 @@
 // An agent that holds its host's calls to a server with no agent. The agent is on the node "server", as in
 // the other tests, so the store that it calls is on the node "client".
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 
 #include "engine/budget/swap.h"
@@ -21,8 +23,8 @@ struct Link {
 };
 
 // Returns how long it took.
-Micros Pass(const Descriptor& from, const Descriptor& to) {
-  std::array<char, 100> message{};
+Micros Pass(const Descriptor& from, const Descriptor& to, size_t bytes = 100) {
+  std::vector<char> message(bytes);
   const Micros start = MonotonicNow();
   CheckSystem(send(from.get(), message.data(), message.size(), 0), "send");
   CheckSystem(recv(to.get(), message.data(), message.size(), MSG_WAITALL), "recv");
@@ -207,6 +209,249 @@ TEST_F(HeldCalls, ARequestThatOutlastsTheRestMeetsOneHoldToo) {
   }
 }
 
+// Only the requests that may be open limit the holds.
+class OpenRequests : public HeldCalls {
+ protected:
+  static constexpr Micros kRest = 10 * kMillisecond;
+
+  OpenRequests() {
+    plan_.mutable_instances(0)->set_longest_request_ms(kRest / kRestInRequests / kMillisecond);
+    SetKeen(*calls_.mutable_on_replies());
+    Load();
+    Serve(0);
+  }
+  Link Ask(uint16_t port, const Descriptor& listener) {
+    Link user = Dial(kClient, TestNetwork::kServerV6, port, listener);
+    Pass(user.client, user.server);
+    return user;
+  }
+  Link Ask() { return Ask(Rig::kPort, service_); }
+  // A connection whose latest of several requests has had its answer.
+  Link Pooled() {
+    Link user = Ask();
+    Pass(user.server, user.client);
+    SleepFor(kOpeningUs);
+    for (int i = 0; i < 2; ++i) {
+      SleepFor(kRest);
+      Pass(user.client, user.server);
+      Pass(user.server, user.client);
+    }
+    return user;
+  }
+  // Returns how many calls were held, in four bursts of which each could have one.
+  int Work() {
+    int bursts = 0;
+    for (int i = 0; i < 4; ++i) {
+      SleepFor(kRest + 2 * kHoldLimitUs);
+      path_.Earn(10000);
+      int calls = 0;
+      while (calls < 400 && MakeCalls(1) == 0) ++calls;
+      bursts += calls < 400;
+    }
+    return bursts;
+  }
+};
+
+TEST_F(OpenRequests, AnIdlePoolStopsNoHold) {
+  const Link user = Pooled();
+  EXPECT_EQ(Work(), 4);
+}
+
+TEST_F(OpenRequests, OneThatIsOlderThanTheAgentStopsAllHolds) {
+  const Link user = Ask();
+  path_.Restart();
+  Load();
+  Serve(0);
+  EXPECT_EQ(Work(), 0);
+}
+
+TEST_F(OpenRequests, ARestartByItselfStopsNoHold) {
+  path_.Restart();
+  Load();
+  Serve(0);
+  EXPECT_EQ(Work(), 4);
+}
+
+TEST_F(OpenRequests, OneThatIsOlderThanTheFirstPlanForCallsMeetsOneHold) {
+  path_.programs().control().holds_calls = 0;
+  const Link user = Ask();
+  Load();
+  EXPECT_EQ(Work(), 1);
+}
+
+TEST_F(OpenRequests, ATlsTicketEndsNone) {
+  const Link pooled = Pooled();
+  const Link user = Ask();
+  Pass(user.server, user.client, 1200);
+  Pass(user.client, user.server, 80);
+  Pass(user.client, user.server);
+  Pass(user.server, user.client, 510);
+  EXPECT_EQ(Work(), 1);
+  shutdown(user.server.get(), SHUT_WR);
+  EXPECT_EQ(Work(), 4);
+}
+
+TEST_F(OpenRequests, NorDoesAMessageOfASizeThatHasEndedNone) {
+  const Link user = Pooled();
+  for (const size_t bytes : {25, 300}) {  // a "100 Continue", and early headers
+    Pass(user.client, user.server);
+    Pass(user.server, user.client, bytes);
+    EXPECT_EQ(Work(), 1) << bytes;
+    Pass(user.server, user.client);
+  }
+}
+
+TEST_F(OpenRequests, NorOneOfASizeAfterWhichTheServerHasGoneOn) {
+  const Link user = Pooled();
+  SleepFor(LongestRequestUs(0));
+  Pass(user.server, user.client);
+  Pass(user.client, user.server);
+  Pass(user.server, user.client);
+  EXPECT_EQ(Work(), 1);
+}
+
+TEST_F(OpenRequests, NorDoesAClientThatShutsItsEnd) {
+  const Link user = Ask();
+  shutdown(user.client.get(), SHUT_WR);
+  EXPECT_EQ(Work(), 1);
+}
+
+// Until its server goes on, it has the packets of AnIdlePoolStopsNoHold.
+TEST_F(OpenRequests, KnownIssueAFirstEarlyPartOfTheUsualSizePassesForAWholeAnswer) {
+  const Link user = Pooled();
+  const int held = Work();
+  Pass(user.server, user.client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held, 1), "held");
+}
+
+TEST_F(OpenRequests, ThoseThatOverlapStopAllHolds) {
+  const Link user = Pooled();
+  for (int i = 0; i < 2; ++i) {
+    SleepFor(kRest);
+    Pass(user.client, user.server);
+  }
+  Pass(user.server, user.client);
+  EXPECT_EQ(Work(), 0);
+}
+
+TEST_F(OpenRequests, SoDoesOneAtAPortThatNoPlanLists) {
+  Descriptor other;
+  VisitNode(kServer, [&] { other = Listen(kStorePort + 1); });
+  const Link user = Ask(kStorePort + 1, other);
+  EXPECT_EQ(Work(), 0);
+}
+
+TEST_F(OpenRequests, SoDoesOneByUdp) {
+  Link user;
+  VisitNode(kServer, [&] { user.server = Listen(Rig::kPort, SOCK_DGRAM); });
+  VisitNode(kClient, [&] { user.client = Connect(TestNetwork::kServerV4, Rig::kPort, SOCK_DGRAM); });
+  Pass(user.client, user.server);
+  EXPECT_EQ(Work(), 0);
+}
+
+TEST_F(OpenRequests, AChildsRequestsCountThoughItsParentMadeTheConnection) {
+  plan_.mutable_calls(0)->set_longest_request_ms(1);
+  Load();
+  const Link pooled = Dial(kServer, TestNetwork::kClientV4, kStorePort, store_);
+  const pid_t child = CheckSystem(fork(), "fork");
+  if (child == 0) {
+    Descriptor other;
+    VisitNode(kServer, [&] { other = Listen(kStorePort + 1); });
+    const Link user = Ask(kStorePort + 1, other);
+    path_.Earn(10000);
+    for (int i = 0; i < 1000; ++i) {
+      Pass(pooled.client, pooled.server);
+      Pass(pooled.server, pooled.client);
+      SleepFor(2 * kMillisecond);
+    }
+    _exit(0);
+  }
+  CheckSystem(waitpid(child, nullptr, 0), "waitpid");
+  EXPECT_EQ(std::ranges::count_if(path_.Events(), [](const Event& event) { return event.odds != 0; }), 0);
+}
+
+class UnixRequests : public OpenRequests {
+ protected:
+  UnixRequests() {
+    CheckSystem(bind(listener_.get(), address(), sizeof name_), "bind");
+    CheckSystem(listen(listener_.get(), 1), "listen");
+  }
+  // From now on this process is a service that has no port.
+  void LosePort() {
+    plan_.mutable_instances(0)->set_service(2);
+    *plan_.add_instances() = plan_.instances(0);
+    plan_.mutable_instances(1)->clear_listeners();
+    plan_.mutable_instances(1)->set_service(calls_.caller());
+    path_.Restart();
+    Load();
+  }
+  Link Accept() {
+    Link user{.client = Descriptor(socket(AF_UNIX, SOCK_STREAM, 0))};
+    CheckSystem(connect(user.client.get(), address(), sizeof name_), "connect");
+    user.server = Descriptor(CheckSystem(accept(listener_.get(), nullptr, nullptr), "accept"));
+    Pass(user.client, user.server);
+    return user;
+  }
+
+ private:
+  const sockaddr* address() const { return reinterpret_cast<const sockaddr*>(&name_); }
+
+  const sockaddr_un name_{AF_UNIX, "\0shop"};
+  const Descriptor listener_{socket(AF_UNIX, SOCK_STREAM, 0)};
+};
+
+TEST_F(UnixRequests, OneAtAServiceThatHasAPortStopsAllHoldsAndItsHelpersToo) {
+  Link user = Accept();
+  EXPECT_EQ(Work(), 0);
+  const pid_t helper = CheckSystem(fork(), "fork");
+  if (helper == 0) {
+    user = {};
+    _exit(Work());
+  }
+  int status = -1;
+  CheckSystem(waitpid(helper, &status, 0), "waitpid");
+  EXPECT_EQ(status, 0);
+}
+
+TEST_F(UnixRequests, AServiceWithNoPortPaysFromThem) {
+  LosePort();
+  int delayed = 0;
+  for (int requests = 1; requests <= 500; ++requests) {
+    const Link user = Accept();
+    const int held = MakeCalls(6);
+    ASSERT_LE(held, 1);
+    ASSERT_LE(50 * (delayed += held), requests);
+  }
+  EXPECT_GE(delayed, 2);
+}
+
+TEST_F(UnixRequests, ALongOneMeetsOneHoldAndNoneIfItIsOlderThanTheAgent) {
+  const auto earn = [&] {
+    for (int i = 0; i < 100; ++i) {
+      const std::array<Link, 2> users = {Accept(), Accept()};
+      ASSERT_EQ(MakeCalls(1), 0);
+    }
+  };
+  Link user = Accept();
+  LosePort();
+  earn();
+  EXPECT_EQ(Work(), 0);
+  user = Accept();
+  EXPECT_EQ(Work(), 1);
+  earn();
+  EXPECT_EQ(Work(), 0);
+}
+
+TEST_F(OpenRequests, ManyFilesNeitherStopHoldsNorHideARequest) {
+  std::vector<Descriptor> files;
+  while (files.size() < 800) files.emplace_back(CheckSystem(dup(store_.get()), "dup"));
+  EXPECT_EQ(Work(), 4);
+  const Link user = Ask();
+  path_.Restart();
+  Load();
+  EXPECT_EQ(Work(), 0);
+}
+
 TEST_F(HeldCalls, ACallThatServesABatchIsPaidForByAllOfIt) {
   constexpr int kBatch = 4;
   plan_.mutable_instances(0)->set_longest_request_ms(1);
@@ -267,7 +512,7 @@ TEST_F(HeldCalls, ASwapHoldsTheRequestOrElseItsAnswer) {
   EXPECT_GT(std::min(sides[0], sides[1]), 8);
 }
 
-TEST_F(HeldCalls, EachPartOfAnAnswerThatMissesTheHoldIsToldUntilTheClientGoesOn) {
+TEST_F(HeldCalls, EachPartOfAnAnswerThatMissesTheHoldIsToldWhateverTheClientSends) {
   SetKeen(*calls_.mutable_swap());
   Load();
   const auto late_parts = [&] {
@@ -299,7 +544,29 @@ TEST_F(HeldCalls, EachPartOfAnAnswerThatMissesTheHoldIsToldUntilTheClientGoesOn)
                 Pass(link.client, link.server);
                 Pass(link.server, link.client);
               }),
-              testing::IsEmpty());
+              whole_hold)
+      << "the client's message may be an acknowledgement";
+  const auto after_fin = [&](const std::function<void(Link&)>& go_on) {
+    return after_held_answer([&](Link& link) {
+      shutdown(link.client.get(), SHUT_WR);
+      go_on(link);
+    });
+  };
+  EXPECT_THAT(after_fin([](Link& link) { Pass(link.server, link.client); }), whole_hold);
+  EXPECT_THAT(after_fin([](Link& link) {
+                SleepFor(kHoldLimitUs);
+                link.server = {};
+              }),
+              whole_hold);
+  for (bool prompt = false; !prompt;) {  // a stall may part the two FINs
+    const std::vector<uint32_t> told = after_held_answer([&](Link& link) {
+      const Micros start = MonotonicNow();
+      link.client = {};
+      link.server = {};
+      prompt = MonotonicNow() - start < kShortestHoldUs;
+    });
+    EXPECT_TRUE(!prompt || told.empty());
+  }
 }
 
 TEST_F(HeldCalls, AConnectionsEarlierTurnsAreOnlyReported) {

@@ -81,6 +81,10 @@ RIPPLE_INLINE bool CreditCovers(int32_t credit, uint32_t requests) {
   return requests == 0 || credit >= ((int64_t)requests - 1) * kCreditPerHold;
 }
 
+RIPPLE_INLINE void CreditCharge(int32_t* credit, uint32_t requests) {
+  *credit -= (int32_t)requests * kCreditPerHold;
+}
+
 // For a reply whose last packet had to be sent again. Its client acknowledges late, as one that is short of
 // CPU does, and any hold would make that likelier. So it is left alone for its next 200 requests.
 RIPPLE_INLINE void CreditNoteResend(int32_t* credit) {
@@ -120,7 +124,7 @@ RIPPLE_INLINE void AccountCharge(struct Account* account, int32_t* credit, struc
   BudgetCharge(&account->messages, load.messages);
   BudgetCharge(&account->bytes, load.bytes);
   BudgetCharge(&account->sizes[SizeIndex(load.size_class)], load.requests);
-  *credit -= (int32_t)load.requests * kCreditPerHold;
+  CreditCharge(credit, load.requests);
 }
 
 // Returns whether the load may be delayed, and if so charges for it.

@@ -8,7 +8,7 @@
 // serve many, as where they are batched. So the account of that process's own instance pays for all of its
 // open requests. Those are then exposed: no call is held again until each has been answered.
 //
-// Where requests overlap on a connection, or take several messages, packets don't show which are open. So a
+// A process that may be serving a request which is not counted here gets no hold on its calls. As a margin, a
 // hold costs at least one request, and the account rests for ten longest requests after it.
 //
 //   open = CountServing(&serving, now.steady);
@@ -19,8 +19,9 @@
 
 #include "engine/budget/trial.h"
 
-// A request that gets no answer is forgotten once the period after its own has ended.
-enum { kServingPeriodUs = 300000000, kServingPeriods = 2 };
+// A connection may vanish unseen. So a request leaves the count once the period after its own has ended,
+// unless it has been found open and counted again.
+enum { kServingPeriodUs = 60000000, kServingPeriods = 2 };
 
 struct ServingCounts {
   uint32_t period;
@@ -37,39 +38,36 @@ struct Serving {
 // What a connection keeps while its request is open: the low bits of its period, and of the round in which it
 // came. It is exposed once that round is over.
 struct Ticket {
-  uint8_t period;
-  uint8_t round;
+  uint16_t period;
+  uint16_t round;
 };
 
 RIPPLE_INLINE struct ServingCounts* CountsOfTicket(struct Serving* serving, struct Ticket ticket) {
   return &serving->periods[IndexBelow(ticket.period, kServingPeriods)];
 }
 
-// `now` is BudgetTime::steady, here and below. One that is slightly in the past is harmless.
-RIPPLE_INLINE struct Ticket OpenRequest(struct Serving* serving, uint64_t now) {
+// For a request that came in that round. `now` is BudgetTime::steady, here and below. One that is slightly in
+// the past is harmless.
+RIPPLE_INLINE struct Ticket ReopenRequest(struct Serving* serving, uint64_t now, uint16_t round) {
   const uint32_t period = (uint32_t)(now / kServingPeriodUs);
-  const struct Ticket ticket = {(uint8_t)period, (uint8_t)serving->round};
+  const struct Ticket ticket = {(uint16_t)period, round};
   struct ServingCounts* counts = CountsOfTicket(serving, ticket);
   if (counts->period != period) counts->open = counts->exposed = 0;
   counts->period = period;
   ++counts->open;
+  counts->exposed += round != (uint16_t)serving->round;
   return ticket;
 }
 
 RIPPLE_INLINE void CloseRequest(struct Serving* serving, struct Ticket ticket) {
   struct ServingCounts* counts = CountsOfTicket(serving, ticket);
-  if ((uint8_t)counts->period != ticket.period || counts->open == 0) return;
+  if ((uint16_t)counts->period != ticket.period || counts->open == 0) return;
   --counts->open;
-  if (ticket.round != (uint8_t)serving->round && counts->exposed != 0) --counts->exposed;
+  if (ticket.round != (uint16_t)serving->round && counts->exposed != 0) --counts->exposed;
 }
 
-// For a request that was held as it came.
-RIPPLE_INLINE void ExposeOne(struct Serving* serving, struct Ticket* ticket) {
-  struct ServingCounts* counts = CountsOfTicket(serving, *ticket);
-  if ((uint8_t)counts->period != ticket->period || ticket->round != (uint8_t)serving->round) return;
-  --ticket->round;
-  ++counts->exposed;
-}
+// The round of a request that has been held by itself, or may have been.
+RIPPLE_INLINE uint16_t ExposedRound(const struct Serving* serving) { return (uint16_t)(serving->round - 1); }
 
 // NOLINTBEGIN(modernize-loop-convert): this is C
 RIPPLE_INLINE void ExposeAll(struct Serving* serving) {

@@ -6,6 +6,8 @@ namespace {
 
 constexpr uint64_t kPeriod = kServingPeriodUs;
 
+Ticket OpenRequest(Serving* serving, uint64_t now) { return ReopenRequest(serving, now, serving->round); }
+
 TEST(Serving, RequestsAreExposedUntilTheyAreAnsweredAndLaterOnesAreNot) {
   Serving serving{};
   const Ticket first = OpenRequest(&serving, kPeriod - 1);
@@ -19,8 +21,10 @@ TEST(Serving, RequestsAreExposedUntilTheyAreAnsweredAndLaterOnesAreNot) {
   CloseRequest(&serving, second);
   EXPECT_EQ(CountServing(&serving, kPeriod).exposed, 0);
 
-  ExposeOne(&serving, &later);
-  ExposeOne(&serving, &later);
+  for (int hold = 0; hold < 2; ++hold) {
+    CloseRequest(&serving, later);
+    later = ReopenRequest(&serving, kPeriod, ExposedRound(&serving));
+  }
   EXPECT_EQ(CountServing(&serving, kPeriod).exposed, 1);
   CloseRequest(&serving, later);
   EXPECT_EQ(CountServing(&serving, kPeriod).open, 0);
@@ -37,6 +41,15 @@ TEST(Serving, AnUnansweredRequestIsForgottenAndItsLateAnswerClosesNoOther) {
   ExposeAll(&serving);
   CloseRequest(&serving, lost);
   EXPECT_EQ(CountServing(&serving, 2 * kPeriod).exposed, 1);
+}
+
+TEST(Serving, ARequestThatIsFoundOpenAgainIsStillExposed) {
+  Serving serving{};
+  const Ticket forgotten = OpenRequest(&serving, 0);
+  ExposeAll(&serving);
+  CloseRequest(&serving, forgotten);
+  ReopenRequest(&serving, 9 * kPeriod, forgotten.round);
+  EXPECT_EQ(CountServing(&serving, 9 * kPeriod).exposed, 1);
 }
 
 }  // namespace

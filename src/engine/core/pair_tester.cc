@@ -59,7 +59,7 @@ double PairTester::Score(const Stream& input, const Flip& flip, const Stream& ou
     return HoldWindow(*law_, hold).Score(output.CountWaiting(flip, first, end));
   }
   const Offset cut = CutOf(reading, hold);
-  const Offset end = flip.at + std::min(law_->end(), cut) + hold;
+  const Offset end = flip.at + std::min(reach(), cut) + hold;
   float score = 0;
   const bool sparse = reading == pb::WHOLE && InputsPerUs() * law_->end() < kFewNeighbours;
   std::optional<Neighbours> earlier;
@@ -91,7 +91,7 @@ Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading rea
     const Offset hold = flip.coin.hold_us;
     const Offset cut = CutOf(reading, hold);
     const Offset end =
-        reading == pb::DURING_HOLD ? flip.ready + hold : flip.at + std::min(law_->end(), cut) + hold;
+        reading == pb::DURING_HOLD ? flip.ready + hold : flip.at + std::min(reach(), cut) + hold;
     if (flip.at < 0 || end > output.until) continue;
     outputs_read += static_cast<double>(output.outputs.size()) * (end - flip.at) / output.until;
     if (flip.at > bets.scored_until) continue;

@@ -24,6 +24,10 @@ class PairTester {
   // Its bets bend each score to within this, which keeps their order.
   explicit PairTester(float surest) : surest_(surest) {}
 
+  // From now on, an output is scored only if it comes within this and a hold of its input.
+  void set_reach(Offset reach) { reach_ = reach; }
+  Offset reach() const { return std::min(law_->end(), reach_); }
+
   // Tallies the input's trials. The test must be promising().
   Tally Bet(const Stream& input, const Stream& output, pb::Reading reading = pb::WHOLE);
   // The guess that Bet() makes of one of them: above 0 for a mark.
@@ -70,6 +74,7 @@ class PairTester {
   float promise_ = 0;
   float trust_ = 1;
   float surest_ = 0;  // unless 0
+  Offset reach_ = LagLaw::kUncut;
 };
 
 }  // namespace ripplemap

@@ -27,10 +27,12 @@ struct Scene {
   double in_step = 0;  // the share of the calls that a neighbour makes at that time, whatever is held
   int handshake_turns = 0;
   bool says_goodbye = false;
+  Sensor sensor = Sensor::kConnections;
   pb::Briefing briefing;
 
   HostSpan Next() {
     HostSpan span{.host = kApp, .span = kFirstSpan + spans, .owners = {{}}};
+    span.sensor = sensor;
     span.channels = {{.inbound = true, .service = kFront, .peers = {{.host = kEdge}}},
                      {.service = kStore, .peers = {{.host = kData}}}};
     for (Offset at = 50'000; at < kWholeSpan - 200'000; at += Between(5'000, 45'000)) AddRequest(at, span);
@@ -129,6 +131,11 @@ TEST(Drives, SoDoesAnUnheldPartThatTheClientNeverWaitsFor) {
 TEST(Drives, ALateAnswerCostsNothingWhileTheClockIsSure) {
   EXPECT_GT((Scene{.told_unheld_after = 400'000}.Run()), kProof);
   EXPECT_LT((Scene{.new_connections = 0, .told_unheld_after = 400'000}.Run()), kNoSign);
+}
+
+TEST(Drives, APoolsNextAnswerMayComeSoonerWhereTheHolderRecordsTheCalls) {
+  EXPECT_GT((Scene{.tick = 1, .told_unheld_after = 15'000, .sensor = Sensor::kRequests}.Run()), kProof);
+  EXPECT_LT((Scene{.tick = 1, .told_unheld_after = 15'000}.Run()), kNoSign);
 }
 
 TEST(Drives, NoClockCanTellTheTwoHoldsApart) {

@@ -9,6 +9,9 @@
 namespace ripplemap {
 namespace {
 
+// A fit that is sure is not off by anything like this much.
+constexpr int64_t kWorstFit = 20 * kMillisecond;
+
 // By service, client and the client's port.
 using Connection = std::tuple<ServiceId, HostId, uint16_t>;
 using Starts = absl::flat_hash_map<Connection, absl::InlinedVector<Offset, 1>>;
@@ -56,7 +59,9 @@ void HolderClocks::Place(HostSpan& span) {
       fit.Add(now, std::ranges::min(recorded->second, {}, distance) - began);
     }
     swap.at += fit.AheadAt(now);
-    if (!fit.IsSure(now)) swap.unheld_after_us = std::min(swap.unheld_after_us, 1U);
+    // By the records' clock, a part that missed its hold may have passed sooner.
+    if (swap.unheld_after_us != 0)
+      swap.unheld_after_us = fit.IsSure(now) ? std::max<int64_t>(swap.unheld_after_us - kWorstFit, 1) : 1;
   }
 }
 

@@ -14,8 +14,6 @@ namespace {
 // A call may seem to come before its request by a tick of the records' clock, and by this much more for the
 // error of the fit. Lags are counted from that far back.
 constexpr Offset kFitError = 500;
-// A fit that is sure is not off by anything like this much.
-constexpr Offset kWorstFit = 20 * kMillisecond;
 constexpr Offset kShiftStep = 125;
 constexpr Micros kMemory = 10 * kMinute;
 // A turn is passed over if the next has these shares of its requests, and of its promise.
@@ -63,14 +61,23 @@ Offset AnchorOf(const Swap& swap, Offset tick) {
          static_cast<Offset>(((random & 0xffff) * blur + (random >> 48) * blur) >> 16);
 }
 
+// On a pooled connection, the next request's answer passes for a part that has missed the hold. So no call is
+// scored in the law's faint tail, which tells little, and would let such a part matter for much longer.
+Offset ReachOf(const LagLaw& law) {
+  constexpr float kFaint = 0.1F;
+  int bin = kLagBins - 1;
+  while (bin > 0 && law.LogRatio(BinMiddle(bin)) < kFaint * law.LogRatio(law.likeliest())) --bin;
+  return BinStart(std::min(bin + 2, kLagBins));
+}
+
 // If a part of the answer was held for less than the request would have been, whatever follows from it came
 // that much sooner. So the swap gets the highest score that any such shift could give it. Only a part that
-// passed within the law's reach can matter.
+// passed within the tester's reach can matter.
 Flip FlipOf(const Swap& swap, Offset tick, const PairTester& tester, const Stream& requests,
             const Stream& calls) {
   Flip flip{.at = AnchorOf(swap, tick), .ready = swap.at, .coin = swap.coin};
   if (swap.coin.marked || swap.unheld_after_us == 0 ||
-      std::cmp_greater(swap.unheld_after_us, tester.law().end() + swap.coin.hold_us + kWorstFit)) {
+      std::cmp_greater(swap.unheld_after_us, tester.reach() + swap.coin.hold_us)) {
     return flip;
   }
   const Offset shortfall = swap.coin.hold_us - swap.coin.held_us;
@@ -155,6 +162,7 @@ void InstanceTests::Run(std::span<const Swap> swaps, const Calls& calls, Offset 
       auto& [requests, trials] = turns[turn];
       std::unique_ptr<PairTester>& tester = test.testers[turn];
       if (output != nullptr && IsWorthBets(tester) && !trials.empty()) {
+        tester->set_reach(ReachOf(tester->law()));
         requests.flips.clear();
         for (const Swap& swap : trials)
           requests.flips.push_back(FlipOf(swap, tick, *tester, requests, *output));

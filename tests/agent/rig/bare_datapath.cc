@@ -12,9 +12,11 @@ namespace ripplemap {
 
 using ripplemesh::VisitNode;
 
-BareDatapath::BareDatapath(const Datapath::Options& options) {
+BareDatapath::BareDatapath(Datapath::Options options) : options_(std::move(options)) { Restart(); }
+
+void BareDatapath::Restart() {
   VisitNode(TestNetwork::kServer, [&] {
-    datapath_.emplace(options);
+    datapath_.emplace(options_);
     wire_ = static_cast<int>(if_nametoindex("wire"));
   });
   const Micros now = MonotonicNow();
@@ -49,15 +51,16 @@ void BareDatapath::Earn(uint32_t requests) {
   const uint64_t steady = MonotonicNow();
   const BudgetTime now = {steady, steady + programs().control().wall_offset_us};
   const CreditKey client{ToWire(Address::Parse(TestNetwork::kClientV4).value()), instance_};
-  int32_t credit = programs().credits().Find(client).value_or(Balance{}).credit;
+  Balance balance = programs().credits().Find(client).value_or(Balance{});
+  CreditEarn(&balance.message_credit, requests);
   for (uint32_t size_class = 0; size_class <= kPushClass; ++size_class) {
     AccountAdvance(&state.account, now, size_class);
     if (size_class > 0) BudgetEarn(&state.account.sizes[size_class], now, requests);
   }
-  AccountEarn(&state.account, &credit, now,
+  AccountEarn(&state.account, &balance.credit, now,
               {.requests = requests, .messages = requests, .bytes = requests * kRequestBytes});
   programs().instances().Set(instance_, {.state = state});
-  programs().credits().Set(client, {.credit = credit});
+  programs().credits().Set(client, balance);
 }
 
 FrameRun BareDatapath::Receive(const Frame& frame, int repeats) { return Receive(frame.Bytes(), repeats); }

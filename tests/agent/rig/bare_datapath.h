@@ -14,8 +14,11 @@ namespace ripplemap {
 // afresh, so that no test meets the turn of one, and its lease has no end.
 class BareDatapath {
  public:
-  explicit BareDatapath(const Datapath::Options& options = {});
+  explicit BareDatapath(Datapath::Options options = {});
   ~BareDatapath();
+
+  // Stops cleanly and starts anew, with no plan.
+  void Restart();
 
   // Trials on every request to Rig::kPort, with these odds in 1/65536.
   void Plan(uint32_t request_odds, uint32_t reply_odds);
@@ -40,6 +43,7 @@ class BareDatapath {
  private:
   FrameRun Run(ProgramHandle program, const std::string& bytes, int repeats) const;
 
+  const Datapath::Options options_;
   std::optional<Datapath> datapath_;
   int wire_ = 0;
   uint32_t instance_ = 1;

@@ -90,7 +90,7 @@ void AddRules(const pb::InstancePlan& instance, uint32_t id, Table<RuleKey, Tria
   }
 }
 
-// `callers` has the accounts of the plan's instances. A process that answers for none follows all their
+// `callers` has the accounts of the plan's instances. A process that serves no request follows all their
 // rules.
 void AddRules(const pb::CallPlan& calls, uint32_t id, const pb::HostPlan& plan,
               std::span<const uint32_t> callers, Table<RuleKey, TrialRule>& rules) {
@@ -108,6 +108,20 @@ void AddRules(const pb::CallPlan& calls, uint32_t id, const pb::HostPlan& plan,
     if (callers[i] != 0) add(callers[i], wants_replies, budget_ppm);
     if (wants_replies) add(0, true, budget_ppm);
   }
+}
+
+// The kernel can't tell whose a Unix socket is. So it gets the lowest budget among the instances that have no
+// port, and none unless a test is for one of those: any other service's requests are counted at its ports.
+uint16_t PortlessBudget(const pb::CallPlan& calls, const pb::HostPlan& plan,
+                        std::span<const uint32_t> callers) {
+  bool wanted = false;
+  uint32_t lowest = Least(calls.budget_ppm(), kBudgetMaxPpm);
+  for (int i = 0; i < plan.instances_size(); ++i) {
+    if (callers[i] != 0) continue;
+    wanted |= calls.has_swap() || plan.instances(i).service() == calls.caller();
+    lowest = std::min(lowest, plan.instances(i).budget_ppm());
+  }
+  return wanted ? lowest : 0;
 }
 
 // Keeps the holds.
@@ -243,7 +257,8 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     uint32_t& id = called[{calls.service(), calls.server()}];
     if (id == 0) id = accounts.Take(sockets);
     for (const Listener& socket : sockets) listeners[socket] = id;
-    terms[id] = {.longest_request_us = LongestRequestUs(calls.longest_request_ms())};
+    terms[id] = {.longest_request_us = LongestRequestUs(calls.longest_request_ms()),
+                 .portless_ppm = std::max(terms[id].portless_ppm, PortlessBudget(calls, plan, ids))};
     AddRules(calls, id, plan, ids, rules);
   }
   Table<WireAddress, bool> spared;

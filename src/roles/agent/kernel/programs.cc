@@ -154,6 +154,7 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   constants.flow_seed = absl::Uniform<uint64_t>(absl::BitGen());
   constants.own_network = NamespaceCookie();
   constants.span_us = kSpanLength;
+  constants.kernel_tick_us = KernelTick();
   CheckSystem(getrandom(constants.coin_key, sizeof constants.coin_key, 0), "drawing the coins' key");
   bpf_program__set_autoload(skeleton_->progs.on_send,
                             options.sensor >= Sensor::kOwners &&

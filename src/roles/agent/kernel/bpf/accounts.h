@@ -201,8 +201,7 @@ __noinline int Book(struct Visit* visit, struct Flow* flow, bool advanced) {
   if (!visit || !flow) return 0;
   const uint32_t id = flow->instance;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(id));
-  struct Balance spare = {0, 0};
-  struct Balance* client = visit->waits || visit->earned.requests != 0 ? BalanceOf(visit, flow) : &spare;
+  struct Balance* client = BalanceOf(visit, flow);
   if (!instance || !client) return 0;
   struct InstanceState* state = &instance->state;
   const struct BudgetTime now = TimeOf(visit);
@@ -217,8 +216,12 @@ __noinline int Book(struct Visit* visit, struct Flow* flow, bool advanced) {
   bpf_spin_lock(&instance->lock);
   if (visit->earned.size_class != kPushClass) state->requests += visit->earned.requests;
   AccountEarn(&state->account, &client->credit, now, visit->earned);
-  visit->covered =
-      visit->waits && AccountPays(&state->account, &client->credit, now, visit->budget_ppm, visit->cost);
+  // A push is a request with no message of the client's.
+  CreditEarn(&client->message_credit,
+             visit->earned.messages + (visit->earned.messages == 0) * visit->earned.requests);
+  visit->covered = visit->waits && CreditCovers(client->message_credit, visit->cost.messages) &&
+                   AccountPays(&state->account, &client->credit, now, visit->budget_ppm, visit->cost);
+  if (visit->covered) CreditCharge(&client->message_credit, visit->cost.messages);
   bpf_spin_unlock(&instance->lock);
   return 0;
 }
@@ -289,7 +292,10 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow, const struct Mom
   const struct BudgetTime now = TimeOf(visit);
 
   bpf_spin_lock(&instance->lock);
-  const struct TrialResult result = TrialRun(injector, &state->account, &client->credit, now, moment);
+  const struct TrialResult result = CreditCovers(client->message_credit, moment->cost.messages)
+                                        ? TrialRun(injector, &state->account, &client->credit, now, moment)
+                                        : TrialRefused(kTrialNoBudget);
+  if (result.outcome == kTrialMarked) CreditCharge(&client->message_credit, moment->cost.messages);
   state->trials += result.odds != 0;
   state->holds += result.outcome == kTrialMarked;
   bpf_spin_unlock(&instance->lock);

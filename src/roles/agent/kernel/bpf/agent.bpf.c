@@ -14,6 +14,7 @@
 #include "roles/agent/kernel/bpf/own_pairs.h"
 #include "roles/agent/kernel/bpf/passage.h"
 #include "roles/agent/kernel/bpf/relayed_calls.h"
+#include "roles/agent/kernel/bpf/served_sockets.h"
 #include "roles/agent/kernel/bpf/shadowed_sockets.h"
 #include "roles/agent/kernel/bpf/swaps.h"
 #include "roles/agent/kernel/bpf/sweep.h"
@@ -24,6 +25,7 @@ __noinline int FollowPlan(struct __sk_buff* skb, struct Visit* visit, struct Flo
   if (MayShowRedirect(visit, flow)) NoteRedirect(skb, visit, flow);
   const bool greets = flow->greeting && visit->from_client && flow->greeting != GreetingOf(visit);
   const bool calls = !flow->serves && flow->instance != 0 && visit->from_client && StartsMessage(visit);
+  if (calls) FollowCallingProcess(skb, flow);
   const bool stale = flow->rules_version != control.rules_version ||
                      (calls && CallerOf(flow) != flow->caller) ||
                      (greets && IsFromNewClient(visit, flow) != flow->spared);
@@ -41,18 +43,27 @@ __noinline int FollowPlan(struct __sk_buff* skb, struct Visit* visit, struct Flo
 // A chain of calls has 512 bytes of stack in all, and Linux 6.1 rounds each function's up to 32.
 DEFINE_MAP(moment_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct Moment);
 
+RIPPLE_INLINE bool CallerAgrees(const struct Visit* visit, const struct Flow* flow,
+                                enum CallerQuestion question) {
+  return flow->serves || (AreRequestsKnown(visit, flow) && AskCaller(visit, flow, question));
+}
+
 RIPPLE_INLINE void TryHold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   struct Moment* moment = bpf_map_lookup_elem(&moment_scratch, COPY(0U));
   if (!moment || MayShareHold(visit, flow) || !ComesBackUnchanged(skb, visit->hook.ingress) ||
-      !PrepareMoment(visit, flow, moment) || !AskCaller(visit, flow, kCouldPay)) {
+      !PrepareMoment(visit, flow, moment)) {
     return;
   }
+  if (!flow->serves) SearchSockets(visit, flow);
+  if (!CallerAgrees(visit, flow, kCouldPay)) return;
   RunTrial(visit, flow, moment);
   // Another CPU may have spent the caller's budget meanwhile.
-  if (visit->trial.odds != 0 && !AskCaller(visit, flow, kPaysTrial))
+  if (visit->trial.odds != 0 && !CallerAgrees(visit, flow, kPaysTrial))
     visit->trial = TrialRefused(kTrialNoBudget);
   if (visit->swap && visit->trial.outcome == kTrialMarked) FlipSwap(visit, flow, moment);
-  if (visit->trial.outcome == kTrialMarked) NoteNestedHold(visit, flow);
+  if (visit->trial.outcome != kTrialMarked) return;
+  NoteNestedHold(visit, flow);
+  if (!flow->serves) SearchAgain(flow);
 }
 
 RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
@@ -97,15 +108,15 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   FollowPlan(skb, visit, flow);
   if (visit->leaving && StartsMessage(visit)) NoteSender(visit, flow);
   if (!visit->from_client && flow->held_period != 0) NoteHeldAnswer(flow);
-  if (flow->serves && control.holds_calls) FollowOpenRequest(visit, flow);
   // A test finds a held message by its name, so nothing is held where messages are not recorded.
-  if (record_messages && flow->instance != 0 &&
-      !(flow->serves && (ServerIsNew(skb, visit, flow) || ClientIsNewCallee(visit, flow)))) {
-    NoteJumbo(skb, visit);
-    if (CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit)) TryHold(skb, visit, flow);
-    if (visit->waits && visit->covered && visit->cost.messages != 0)
-      visit->covered = AddToHold(flow) && AskCaller(visit, flow, kPaysToWait);
-  }
+  const bool counted = record_messages && flow->instance != 0 &&
+                       !(flow->serves && (ServerIsNew(skb, visit, flow) || ClientIsNewCallee(visit, flow)));
+  if (counted) NoteJumbo(skb, visit);
+  const bool chosen = counted && CountPayload(skb, visit, flow);
+  if (record_messages && flow->serves && !visit->udp) FollowOpenRequest(visit, flow);
+  if (chosen && !MayMeetJumbo(skb, visit)) TryHold(skb, visit, flow);
+  if (counted && visit->waits && visit->covered && visit->cost.messages != 0)
+    visit->covered = AskCaller(visit, flow, kPaysToWait);
   if (flow->owed_us != 0 && StartsMessage(visit) && !visit->on_answer) HoldOwedAnswer(skb, visit, flow);
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
   if (record_messages && StartsMessage(visit)) ReportMessage(visit, flow);
@@ -114,7 +125,8 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
 RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {
   const struct tcphdr* tcp = &visit->packet.tcp;
   if (flow->instance != 0 && tcp->fin && !visit->from_client) NoteClosing(visit, flow);
-  if (flow->ticket_from != 0) FollowOpenRequest(visit, flow);
+  // A client that has shut its end may still wait for the answer.
+  if (flow->ticket_from != 0 && (tcp->rst || !visit->from_client)) Uncount(flow);
   flow->fins |= tcp->rst ? kClientFin | kServerFin : visit->from_client ? kClientFin : kServerFin;
   // A refused SYN may be sent again, and must then be known.
   if (flow->fins == (kClientFin | kServerFin) && flow->phase == kFlowEstablished &&

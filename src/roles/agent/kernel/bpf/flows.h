@@ -166,6 +166,7 @@ RIPPLE_INLINE void FollowHandshake(struct Visit* visit, struct Flow* flow) {
 __noinline int LearnProcess(struct Flow* flow) {
   if (!flow) return 0;
   const struct task_struct* process = bpf_get_current_task_btf()->group_leader;
+  flow->task = (uint64_t)CurrentProcess();
   flow->process = process->tgid;
   flow->parent = process->real_parent->tgid;
   flow->forked = process->self_exec_id == process->real_parent->self_exec_id;
@@ -179,6 +180,14 @@ RIPPLE_INLINE void LearnOwner(struct __sk_buff* skb, const struct Visit* visit, 
   flow->owner_tries += flow->serves;
   flow->owner = OwnerOfSender(skb, &visit->packet.tuple);
   if (flow->owner != 0) LearnProcess(flow);
+}
+
+// For a call that may be held. Its connection may have passed from a parent to the child that serves
+// requests.
+__noinline int FollowCallingProcess(struct __sk_buff* skb, struct Flow* flow) {
+  const struct sock* sk = BPF_CORE_READ(KernelPacket(skb), sk);
+  struct task_struct* task = bpf_get_current_task_btf();
+  return flow && sk && task->tgid != flow->process && HasOpen(task, sk) ? LearnProcess(flow) : 0;
 }
 
 RIPPLE_INLINE void LearnRoundTrip(struct __sk_buff* skb, struct Flow* flow) {

@@ -131,7 +131,16 @@ struct inet_sock {
   } cork;
 };
 
+struct inet_connection_sock {
+  struct {
+    uint32_t lrcvtime;
+  } icsk_ack;
+};
+
 struct tcp_sock {
+  uint32_t lsndtime;
+  uint32_t data_segs_in;
+  uint32_t data_segs_out;
   uint32_t snd_una;
   uint32_t write_seq;
   uint32_t copied_seq;
@@ -204,6 +213,7 @@ struct file {
 struct fdtable {
   unsigned int max_fds;
   struct file** fd;
+  unsigned long* open_fds;
 };
 
 struct files_struct {

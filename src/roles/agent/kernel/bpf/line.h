@@ -41,11 +41,6 @@ struct {
 // A bit for each lane whose hold or probe waits for its timer.
 uint32_t timed_lanes __attribute__((aligned(64)));
 
-// A client's credit counts a burst on one connection as one request, though each message may be a call. So
-// one hold keeps no more messages waiting than a client may have held in a row.
-enum { kMostMessagesInHold = 1 + kMaxCredit / kCreditPerHold };
-uint32_t messages_in_hold[kLaneCount] __attribute__((aligned(64)));
-
 RIPPLE_INLINE uint32_t TagOf(const struct __sk_buff* skb) { return skb->tc_index & kTagMask; }
 RIPPLE_INLINE uint32_t LaneOf(const struct __sk_buff* skb) { return skb->tc_index % kLaneCount; }
 RIPPLE_INLINE bool IsFromLine(const struct __sk_buff* skb) {
@@ -131,7 +126,6 @@ __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flo
     __sync_fetch_and_add(&counters.failed_holds, 1);
     return kPass;
   }
-  messages_in_hold[lane] = 1;
   __sync_fetch_and_add(&line->injector.lanes[lane].in_flight, 1);
   NoteFirstEntry(line, lane, visit->now_us);
   if (!Prime(skb, lane, route)) {
@@ -182,11 +176,6 @@ __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow*
   visit->waits = route->exit_us == 0;
   visit->budget_ppm = route->budget_ppm;
   return true;
-}
-
-// Counts one more message into the flow's hold. Returns whether it may wait there.
-__noinline int AddToHold(const struct Flow* flow) {
-  return flow && __sync_fetch_and_add(&messages_in_hold[flow->lane % kLaneCount], 1) < kMostMessagesInHold;
 }
 
 // Sends the packet into the place that JoinLane found. If it may not wait, fillers take all other places

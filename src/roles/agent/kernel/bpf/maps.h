@@ -20,6 +20,7 @@ const volatile uint64_t coin_key[2];
 const volatile uint64_t flow_seed;
 const volatile uint64_t own_network;  // the cookie of the agent's network namespace
 const volatile uint64_t span_us;
+const volatile uint64_t kernel_tick_us;
 
 struct Control control;
 struct Counters counters __attribute__((aligned(64)));

@@ -74,21 +74,31 @@ __noinline int MayShareHold(const struct Visit* visit, const struct Flow* flow) 
   return IsSuspect(visit, flow, nest) && HasOpenRequest(visit, nest, asked_us);
 }
 
-// Keeps the count of open requests that engine/budget/calls.h needs. This is for each new payload, FIN and
-// reset on a flow that is served here. Any reply ends a request, so none is counted where they overlap.
-__noinline int FollowOpenRequest(const struct Visit* visit, struct Flow* flow) {
-  if (!visit || !flow) return 0;
-  const bool asks =
-      visit->from_client && !visit->in_stream && !visit->packet.tcp.fin && !visit->packet.tcp.rst;
-  if (asks == (flow->ticket_from != 0)) return 0;
-  if (asks && (!StartsMessage(visit) || visit->udp || flow->instance == 0 || flow->overlap || flow->http2))
-    return 0;
-  struct Nest* nest = NestOf(asks ? flow->instance : flow->ticket_from - 1U);
+// Takes a served flow's request out of the count of open ones.
+__noinline int Uncount(struct Flow* flow) {
+  struct Nest* nest = flow && flow->ticket_from != 0 ? NestOf(flow->ticket_from - 1U) : 0;
   if (!nest) return 0;
   bpf_spin_lock(&nest->lock);
-  if (asks) flow->ticket = OpenRequest(&nest->serving, visit->now_us);
-  if (!asks && flow->ticket_from != 0) CloseRequest(&nest->serving, flow->ticket);
-  flow->ticket_from = asks ? flow->instance % kMaxInstances + 1 : 0;
+  if (flow->ticket_from != 0) CloseRequest(&nest->serving, flow->ticket);
+  flow->ticket_from = 0;
+  bpf_spin_unlock(&nest->lock);
+  return 0;
+}
+
+// Counts it for the flow's instance, with the round that its ticket has.
+__noinline int CountAsOpen(const struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  const uint16_t from = flow->instance % kMaxInstances + 1;
+  if (flow->ticket_from == from && flow->ticket.period == (uint16_t)(visit->now_us / kServingPeriodUs))
+    return 0;
+  Uncount(flow);
+  struct Nest* nest = NestOf(flow->instance);
+  if (!nest) return 0;
+  bpf_spin_lock(&nest->lock);
+  if (flow->ticket_from == 0) {
+    flow->ticket = ReopenRequest(&nest->serving, visit->now_us, flow->ticket.round);
+    flow->ticket_from = from;
+  }
   bpf_spin_unlock(&nest->lock);
   return 0;
 }
@@ -106,6 +116,10 @@ __noinline int NoteNestedHold(const struct Visit* visit, struct Flow* flow) {
     return 0;
   }
   if (IsSuspect(visit, flow, nest)) nest->suspect_held_us = visit->now_us;
+  const bool was_counted = flow->ticket_from != 0;
+  Uncount(flow);
+  flow->ticket.round = ExposedRound(&nest->serving);
+  if (was_counted) CountAsOpen(visit, flow);
   if (!visit->from_client || visit->in_stream) return 0;
   const uint32_t period = flow->held_period = PeriodOf(visit);
   const uint64_t released_us = visit->now_us + visit->trial.hold_us;
@@ -115,7 +129,6 @@ __noinline int NoteNestedHold(const struct Visit* visit, struct Flow* flow) {
   if (open->count == 0 || released_us < open->released_us) open->released_us = released_us;
   open->period = period;
   ++open->count;
-  if (flow->ticket_from != 0) ExposeOne(&nest->serving, &flow->ticket);
   bpf_spin_unlock(&nest->lock);
   return 0;
 }

@@ -192,7 +192,8 @@ struct Terms {
   uint16_t all_clients_are_own;
   uint16_t all_clients_are_unsure;
   uint16_t is_pod;
-  uint16_t is_leased;  // so its listeners are just as it has bound them
+  uint16_t is_leased;     // so its listeners are just as it has bound them
+  uint16_t portless_ppm;  // of calls: the budget of a caller that has no port, as in unix_requests.h
 };
 
 struct CreditKey {
@@ -200,9 +201,11 @@ struct CreditKey {
   uint32_t instance;
 };
 
+// A burst on one connection counts as one request, though each of its messages may be a call. So a client has
+// a credit in each unit, by the same rules.
 struct Balance {
   int32_t credit;
-  uint32_t unused;  // it keeps the layout that agents hand over
+  int32_t message_credit;
 };
 
 struct RuleKey {
@@ -248,6 +251,7 @@ struct Flow {
   uint64_t since_us;       // when it was established
   uint64_t held_at_us;     // when the lane of its latest hold was claimed
   uint64_t noted_us;       // see NoteSender()
+  uint64_t task;           // the kernel's address of `process`
   uint32_t identity;       // its SYN's sequence number, or its UDP socket's cookie
   uint32_t reported_span;  // the low bits of the last in which its datagrams were said to arrive
   uint32_t round_trip_us;
@@ -264,6 +268,7 @@ struct Flow {
   uint32_t deferred_bytes;
   uint32_t settled_us;  // the low bits of the time at which the flow last went to the account
   struct Connection connection;
+  uint32_t goodbye_us;   // see swaps.h
   uint32_t held_period;  // see nested_holds.h; 0 unless a held request is unanswered
   struct Round round;
   struct Ticket ticket;  // of its open request, as in calls.h
@@ -308,6 +313,9 @@ struct Flow {
   uint8_t redirected : 1;     // another socket answers than the one that was dialed
   uint8_t from_exempt : 1;    // see relayed_calls.h, like the next
   uint8_t may_be_relayed : 1;
+  uint8_t past_first_request : 1;  // see open_requests.h, like the next two
+  uint8_t has_overlapped : 1;
+  uint8_t answer_goes_on : 1;
   uint8_t asked_ping;     // the length of the answer to a ping in the client's latest payload, or 0
   uint8_t server_pinged;  // the same for the server, since the client's latest payload
   uint8_t ping_bytes;     // of a ping alone, once it is `http2`

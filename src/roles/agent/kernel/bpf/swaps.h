@@ -42,21 +42,29 @@ __noinline int HoldOwedAnswer(struct __sk_buff* skb, struct Visit* visit, struct
   return 0;
 }
 
+RIPPLE_INLINE bool SaysGoodbye(const struct Visit* visit) {
+  return visit->payload == kPayloadNone || IsInTls(visit->bytes, kTlsAlert);
+}
+
 // A client may wait for any part of an answer, or for the server's FIN. Whatever comes after the first part
 // waits less than the hold, or not at all, and the test must know. This is for each new payload and FIN of a
-// flow with an `answer_stage`, after any hold on it. The answer is over once the client goes on.
+// flow with an `answer_stage`, after any hold on it.
+//
+// No message of the client's shows that the answer is over: an acknowledgement and the rest of the answer are
+// the same packets as the next request and its answer. Only a goodbye that the server returns at once does.
 __noinline int FollowAnswer(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   const bool held = flow->answer_stage >= kAnswerHeld;
+  ReadClock(visit);
   if (visit->from_client) {
-    if (held && !visit->on_answer) flow->answer_stage = kNoAnswerDue;
+    if (held && SaysGoodbye(visit)) flow->goodbye_us = visit->now_us;
     return 0;
   }
+  if (held && SaysGoodbye(visit) && (uint32_t)visit->now_us - flow->goodbye_us < kLongestHoldUs) return 0;
   if (visit->swap) {
     flow->answer_stage = kAnswerHeld;
     return 0;
   }
-  ReadClock(visit);
   const uint32_t late_us = held ? Least(Since(visit, flow->held_at_us), kLongestHoldUs) : kLongestHoldUs;
   const uint32_t steps = late_us / kLateStepUs;
   if (flow->answer_stage == kAnswerHeld + steps) return 0;

@@ -62,6 +62,7 @@ RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
   visit->ends_round = false;
   visit->swap = false;
   visit->on_answer = false;
+  visit->earned.requests = 0;
   visit->trial = TrialRefused(kTrialNotChosen);
 }
 
