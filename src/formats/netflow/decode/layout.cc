@@ -55,6 +55,7 @@ Slot SlotOf(const pb::ExporterMemory::Field& field) {
   if (slot == kSource6 || slot == kDestination6 || slot == kNatDestination6 || slot == kNatSource6) {
     return field.length() == sizeof(Address) ? slot : kIgnored;
   }
+  if ((slot == kStartMicros || slot == kEndMicros) && field.length() == kTimevalLength) return slot;
   return field.length() <= sizeof(uint64_t) ? slot : kIgnored;
 }
 

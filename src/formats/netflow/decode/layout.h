@@ -13,6 +13,8 @@
 namespace ripplemap::netflow {
 
 inline constexpr uint32_t kVariableLength = 65535;
+// pmacct's times in microseconds are seconds and then microseconds, in 8 bytes each.
+inline constexpr uint32_t kTimevalLength = 16;
 // Added to an element's number for the same field of the reverse direction.
 inline constexpr uint32_t kReverse = 1 << 16;
 

@@ -41,6 +41,22 @@ class Makers : public testing::Test {
   Message message_;
 };
 
+// The times are those of a record from pmacctd 1.7.7, with nfprobe_tstamp_usec.
+TEST_F(Makers, PmacctsFinerTimesAreSecondsAndMicroseconds) {
+  const std::string record = Bytes(0x6b440bd4, 8) + Bytes(0xc89ba, 8) + Bytes(0x6b440bd4, 8) +
+                             Bytes(0xc88ef, 8) + Bytes(1, 4) + Bytes(2, 4);
+  for (const uint16_t format : {kNetflow9, kIpfix}) {
+    const std::string sets =
+        TemplateSet(256, {{155, 16}, {154, 16}, {8, 4}, {12, 4}}, format) + Set(256, record);
+    std::vector<Flow> flows;
+    decoder_.Decode(BuildMessage({.protocol = format}, sets), flows);
+    ASSERT_EQ(flows.size(), 1);
+    EXPECT_EQ(flows[0].start, 1'799'621'588'821'487);
+    EXPECT_EQ(flows[0].end, 1'799'621'588'821'690);
+    EXPECT_EQ(flows[0].unit, 1);
+  }
+}
+
 TEST_F(Makers, WhatIsMissingOrNotUnderstoodIsNoAnswer) {
   EXPECT_FALSE(ShowsAnswer(Flow(), true));
   for (const Values& values : {Values{}, {{6, 0}}, {{6, 0x800}}, {{6, TH_URG}}, {{2, 9}}, {{1, 9000}}}) {

@@ -53,6 +53,18 @@ Micros FromMillis(uint64_t millis) {
   return millis > kLatestMillis ? 0 : static_cast<Micros>(millis) * kMillisecond;
 }
 
+Stamp FromMicros(const Record& record, Slot slot) {
+  if (record.Length(slot) != kTimevalLength) {
+    const uint64_t ntp = record.Number(slot);
+    return ntp == 0 ? Stamp() : Stamp{FromNtp(ntp), 1};
+  }
+  Cursor time({record.Bytes(slot), kTimevalLength});
+  const auto seconds = time.Read<uint64_t>();
+  const auto micros = time.Read<uint64_t>();
+  if (seconds == 0 || seconds > UINT32_MAX || micros >= kSecond) return {};
+  return {static_cast<Micros>(seconds * kSecond + micros), 1};
+}
+
 // Uptime wraps every 49.7 days, so only its difference from the uptime at export means anything.
 Stamp FromUptime(uint32_t uptime, const Record& record, const Header& header, const Options& options) {
   const Micros now = header.export_time;
@@ -69,7 +81,9 @@ Stamp FromUptime(uint32_t uptime, const Record& record, const Header& header, co
 
 Stamp FinestTime(const Record& record, const TimeSlots& slots, const Header& header, const Options& options) {
   if (const uint64_t ntp = record.Number(slots.nanos)) return {FromNtp(ntp), 1};
-  if (const uint64_t ntp = record.Number(slots.micros)) return {FromNtp(ntp), 1};
+  if (record.Has(slots.micros)) {
+    if (const Stamp stamp = FromMicros(record, slots.micros); stamp.unit != 0) return stamp;
+  }
   if (record.Has(slots.delta))
     return {header.export_time - static_cast<uint32_t>(record.Number(slots.delta)), 1};
   if (const Micros time = FromMillis(record.Number(slots.millis))) return {time, kMillisecond};
