@@ -28,3 +28,5 @@ Notes keep format 1 and gain fields, so 0.6.0 and this release can finish each o
 ## How it is checked
 
 `CrashModel` plays ten minutes of seeded traffic twice, once with crashes at random seconds, a third of which lose the disk. The calls and the connections' starts must be equal. It found one thing that the design had missed: whether an exporter shows answers.
+
+An upgrade was run once with real processes. Upgraded peers finished the run of a killed 0.6.0 collector. Its waiting sets outlasted its upgrade and then the loss of its disk. And peers of 0.6.0 finished an upgraded collector's run. All 370 connections were listed once.

@@ -23,6 +23,12 @@ constexpr size_t kLongestStrayPadding = 3;  // some exporters pad with other byt
 constexpr size_t kWidestAlignment = 8;
 constexpr size_t kV9HeaderLength = 20;
 
+// However short it is, a template takes about as much memory as 16 fields.
+size_t FieldsOf(const Template& definition) {
+  constexpr size_t kFieldsOfOverhead = 16;
+  return std::max<size_t>(definition.fields_size(), kFieldsOfOverhead);
+}
+
 void Unread(Message& message, const char* cause) {
   message.unread = cause;
   if (message.doubt == nullptr) message.doubt = cause;
@@ -300,7 +306,7 @@ void Decoder::Withdraw(Domain& domain, Which which) {
   changed_ |= 0 < std::erase_if(domain.templates, [&](const auto& entry) {
                 const Template& definition = entry.second.layout.definition();
                 if (!which(definition)) return false;
-                field_count_ -= definition.fields_size();
+                field_count_ -= FieldsOf(definition);
                 return true;
               });
 }
@@ -339,12 +345,12 @@ void Decoder::Define(Domain& domain, Template definition, Message& message) {
       message.replaced_template_time = sent_at;
     Withdraw(domain, [id](const Template& other) { return other.id() == id; });
   }
-  while (field_count_ + definition.fields_size() > kMaxFields) {
+  while (field_count_ + FieldsOf(definition) > kMaxFields) {
     if (ForgetADomain(domain)) continue;
     message.fault = "its exporter has too many templates";
     return;
   }
-  field_count_ += definition.fields_size();
+  field_count_ += FieldsOf(definition);
   Known known{.layout = Layout(std::move(definition)),
               .sent_in = message.number,
               .sent_at = message.header.export_time};

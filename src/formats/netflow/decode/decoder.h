@@ -58,7 +58,7 @@ class Decoder {
  public:
   // Past either limit, the domain that is least likely to be needed is forgotten.
   static constexpr size_t kMaxDomains = 1024;
-  static constexpr size_t kMaxFields = 1 << 18;  // in all templates together
+  static constexpr size_t kMaxFields = 1 << 18;  // in all templates together, which then take about 30 MB
   static constexpr size_t kMaxWaitingSets = 256;
 
   Decoder() = default;

@@ -14,6 +14,7 @@ namespace ripplemap::netflow {
 namespace {
 
 constexpr SpanId kSpansBetweenPrunes = 6;
+constexpr size_t kFlowsBetweenWeighings = 1 << 15;
 
 // One direction of a short connection that opened and closed in order, with nothing else to tell.
 [[gnu::noinline]] bool IsWholeAndPlain(const Flow& flow) {
@@ -126,7 +127,12 @@ void Assembler::Judge(Micros until) {
   const Micros next_flows = std::min(until, SpanStart(shelf_.FirstDue().value_or(kMaxSpan)));
   const bool jumps = next_flows - time_ > 2 * kHour;
   const Micros time = jumps ? next_flows : std::min(until, time_ + kSpanLength);
-  while (const std::optional<Shelf::Taken> taken = shelf_.Take(SpanOf(time))) Read(*taken, time);
+  while (const std::optional<Shelf::Taken> taken = shelf_.Take(SpanOf(time))) {
+    Read(*taken, time);
+    if ((unweighed_flows_ += taken->flows) < kFlowsBetweenWeighings) continue;
+    unweighed_flows_ = 0;
+    spans_.MakeRoom(time_);
+  }
   time_ = time;
   AddWaiting(/*all=*/false);
   spans_.SealDue(time_);

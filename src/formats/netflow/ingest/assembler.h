@@ -3,7 +3,8 @@
 //
 // It has a time of its own, which follows the intake's and may fall far behind without changing any result.
 // When it seals a span at that time, it has read every flow that had arrived by then and tells of the span.
-// So memory holds the records of about two spans, however long the exporters' delay or its own lag.
+// So memory holds the records of about two spans, however long the exporters' delay or its own lag. Each
+// of its tables has a limit in bytes.
 //
 // A step of the clock ends a run, as a stop does: it judges all that came before, and begins afresh.
 #pragma once
@@ -98,6 +99,7 @@ class Assembler {
   Micros time_;
   SpanId pruned_at_ = 0;
   size_t steps_ = 0;
+  size_t unweighed_flows_ = 0;  // since it last made room
 };
 
 }  // namespace ripplemap::netflow

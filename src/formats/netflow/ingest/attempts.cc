@@ -5,7 +5,7 @@
 namespace ripplemap::netflow {
 namespace {
 
-constexpr size_t kMostKnown = 1 << 20;
+constexpr size_t kMostKnown = 1 << 20;  // 52 MB, and 36 MB for the resets
 // The first pause is 1 s or 3 s (RFC 6298). Some systems repeat it up to five times, and then each doubles
 // it.
 constexpr Micros kShortestPause = 900 * kMillisecond;
@@ -25,7 +25,7 @@ Micros ShortestPauseAfter(Micros asking) { return std::max(kShortestPause, (aski
 
 bool Attempts::Continues(const Half& half, const Endpoints& ends) {
   const Known fresh = {half.start, half.end};
-  const std::pair key(ends, half.exporter);
+  const uint64_t key = Fingerprint(ends, half.exporter);
   const auto found = known_.find(key);
   if (found == known_.end()) {
     if (known_.size() < kMostKnown) known_.emplace(key, fresh);
@@ -45,13 +45,13 @@ bool Attempts::Continues(const Half& half, const Endpoints& ends) {
 }
 
 void Attempts::NoteReset(const Endpoints& ends, Micros time) {
-  if (last_resets_.size() >= kMostKnown && !last_resets_.contains(ends)) return;
-  Micros& last = last_resets_[ends];
+  if (last_resets_.size() >= kMostKnown && !last_resets_.contains(Fingerprint(ends))) return;
+  Micros& last = last_resets_[Fingerprint(ends)];
   last = std::max(last, time);
 }
 
 Micros Attempts::OverAt(const RefusedRecord& record) const {
-  const auto found = known_.find({record.ends, record.exporter});
+  const auto found = known_.find(Fingerprint(record.ends, record.exporter));
   // If another attempt has followed from its port, this one is over.
   if (found == known_.end() || found->second.first > record.start ||
       (record.marks & RefusedRecord::kDenied) != 0)
@@ -63,7 +63,7 @@ Micros Attempts::OverAt(const RefusedRecord& record) const {
 }
 
 bool Attempts::WasReset(const Endpoints& ends, const Known& known) const {
-  const auto reset = last_resets_.find(ends);
+  const auto reset = last_resets_.find(Fingerprint(ends));
   return reset != last_resets_.end() && reset->second >= known.last - kSameStart;
 }
 

@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <utility>
-
 #include "formats/netflow/ingest/half.h"
 
 namespace ripplemap::netflow {
@@ -31,8 +29,9 @@ class Attempts {
 
   bool WasReset(const Endpoints& ends, const Known& known) const;
 
-  absl::flat_hash_map<std::pair<Endpoints, size_t>, Known> known_;  // with the exporter
-  absl::flat_hash_map<Endpoints, Micros> last_resets_;
+  // Both by Fingerprint, and the first with the exporter.
+  absl::flat_hash_map<uint64_t, Known> known_;
+  absl::flat_hash_map<uint64_t, Micros> last_resets_;
 };
 
 }  // namespace ripplemap::netflow

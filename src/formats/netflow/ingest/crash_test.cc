@@ -77,6 +77,12 @@ class Crashing : public Assembly {
     return {forth, back};
   }
 
+  static pb::FlowExports FirstExporter() {
+    pb::FlowExports config;
+    config.add_exporters()->set_address("10.0.0.2");
+    return config;
+  }
+
   void Crash(bool loses_disk = false) {
     loses_disk ? LoseDisk() : account_->Save();
     StartQuietly(20);
@@ -240,9 +246,20 @@ TEST_F(Crashing, ASetThatWaitsForItsTemplateOutlastsTheDiskAndIsReadOnce) {
   SendSets(0, TemplateSet(300, kFields));
   RunUntil(now_ + kMinute);
   EXPECT_EQ(StartsFrom(7), 1);
-  pb::FlowExports config;
-  config.add_exporters()->set_address("10.0.0.2");
-  EXPECT_THAT(RecallLegacy(store_, config, run_, SpanOf(now_)).waiting_sets, IsEmpty());
+  EXPECT_THAT(RecallLegacy(store_, FirstExporter(), run_, SpanOf(now_)).waiting_sets, IsEmpty());
+}
+
+TEST_F(Crashing, ASetWhoseTemplateComesBeforeTheLegacyIsReadAtOnce) {
+  RunUntil(kT + kSecond);
+  Send(0, {{.client_port = 7}}, /*id=*/300);
+  RunUntil(now_ + kSecond);
+  const Legacy legacy = RecallLegacy(store_, FirstExporter(), run_, SpanOf(now_));
+  store_.batches.clear();
+  Crash(/*loses_disk=*/true);
+  SendSets(0, TemplateSet(300, kFields));
+  intake_->Inherit(legacy, now_);
+  RunUntil(now_ + kMinute);
+  EXPECT_EQ(StartsFrom(7), 1);
 }
 
 TEST_F(Crashing, ASetFromTheFileOfAnEarlierReleaseGetsItsSecondCopy) {

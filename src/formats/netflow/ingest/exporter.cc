@@ -171,12 +171,13 @@ Decoder::SetNews Exporter::TakeSetNews(int64_t& room) {
   return decoder_.TakeSetNews(room);
 }
 
-// No message has shown that the clock of those flows is fine.
-void Exporter::Adopt(const pb::ExporterMemory::Set& set, std::vector<Flow>& flows) {
+void Exporter::Adopt(const pb::ExporterMemory::Set& set, Micros now, std::vector<Flow>& flows) {
   const absl::MutexLock lock(&mutex_);
   flows.clear();
   decoder_.Adopt(set, flows);
-  for (Flow& flow : flows) flow.unit = kSecond;
+  // Without a stream, their spans are from before any that this run can prove.
+  const auto stream = streams_.all().find({set.domain(), set.session(), set.protocol()});
+  if (stream != streams_.all().end()) JudgeClock(stream->second, now, flows);
   new_flows_ += flows.size();
 }
 

@@ -38,6 +38,8 @@ class Exporter {
   // Causes for CountDoubt that are no fault of the exporter's, and so are not shown as its problem.
   static constexpr const char* kNewCatalog = "catalog changed";
   static constexpr const char* kUnknownClient = "client unknown";
+  // One that is shown.
+  static constexpr const char* kTooMany = "too many connections";
 
   struct Settings {
     Address address;
@@ -65,7 +67,7 @@ class Exporter {
   std::optional<Micros> waiting_since() const;
   bool has_uncopied_sets() const;
   Decoder::SetNews TakeSetNews(int64_t& room);
-  void Adopt(const pb::ExporterMemory::Set& set, std::vector<Flow>& flows);
+  void Adopt(const pb::ExporterMemory::Set& set, Micros now, std::vector<Flow>& flows);
 
   // The collector's clock has stepped. No span is whole until the next message, and the Assembler
   // can't tell how late a record is until it has passed the step too.

@@ -8,8 +8,6 @@
 namespace ripplemap::netflow {
 namespace {
 
-constexpr const char* kTooMany = "too many connections";
-
 // Whether a later part is more than the tail of a short connection.
 bool CarriedData(const Half& half) { return half.pushed || (half.of_client && half.flags == 0); }
 
@@ -261,7 +259,7 @@ bool Filer::Spoil(size_t exporter, const Placed& placed, SpanId span, const char
   if (OnlyReset(half.flags)) attempts_.NoteReset(placed.ends, half.end);
   if (!ShowsEstablished(half.flags, half.of_client))
     return half.senders.server ? AddWithoutData(half, placed) : Count(exporter, Drop::kNoConnection);
-  if (parts_.full()) Spoil(exporter, placed, SpanOf(half.start), kTooMany, now);
+  if (parts_.full()) Spoil(exporter, placed, SpanOf(half.start), Exporter::kTooMany, now);
   if (!half.udp && flow.start) half.end = resets_.EndOf(half, placed.ends);
   const Parts::Part part = parts_.Add(half, placed.ends, source.delay());
   AddByEachCatalog(flow, way.from_client, half, part, now);

@@ -1,5 +1,7 @@
 #include "formats/netflow/ingest/half.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "formats/netflow/decode/handshake.h"
@@ -11,6 +13,10 @@ namespace {
 constexpr uint8_t kClosingFlags = TH_FIN | TH_RST;
 
 }  // namespace
+
+uint64_t Fingerprint(const Endpoints& ends, uint64_t more) {
+  return XXH3_64bits_withSeed(&ends, sizeof ends, more);
+}
 
 // A two-way record with one start gives that of the whole connection. A direction without flags, in a record
 // whose other direction has some, had no packets.

@@ -20,6 +20,10 @@ struct Half {
   Micros end = 0;
 };
 
+// Stands for a connection in the tables that may hold millions, at a fifth of its bytes. Among ten million,
+// two share one with a chance of 1 in 370,000.
+uint64_t Fingerprint(const Endpoints& ends, uint64_t more = 0);
+
 // `from_client` says whether the record's source is the client.
 Half HalfOf(size_t exporter, const Flow& flow, bool from_client, Micros now);
 

@@ -65,7 +65,7 @@ void Intake::FollowClock(Micros now) {
 void Intake::Inherit(const Legacy& legacy, Micros now) {
   FollowClock(now);
   for (const auto& [key, set] : legacy.waiting_sets) {
-    exporters_[key.first].Adopt(set, flows_);
+    exporters_[key.first].Adopt(set, now, flows_);
     for (const Flow& flow : flows_) Add(key.first, flow, now);
   }
 }

@@ -79,6 +79,29 @@ TEST_F(Keeping, MemoryDoesNotGrowWithWhatWaits) {
   EXPECT_THAT(IncompleteSpans("b", kSpan + 6), IsEmpty());
 }
 
+TEST_F(Keeping, APortScanIsSealedInPartsOfLimitedSizeAndNoAttemptIsLost) {
+  constexpr size_t kAttempts = 500'000;
+  RunUntil(kT + 2 * kSecond);
+  for (size_t sent = 0; sent < kAttempts;) {
+    std::vector<Export> exports(1000, {.flags = TH_SYN | TH_RST, .client = 0x0b000001});
+    for (Export& one : exports) {
+      one.client_port = 33000 + sent / 10'000;
+      one.server_port = 1 + sent++ % 10'000;
+    }
+    Send(0, exports);
+  }
+  EXPECT_TRUE(Complete("b", kSpan + 1));
+  EXPECT_EQ(StoredFlows(kSpan), kAttempts);
+  further_.push_back(batches_.at({"b", kSpan}));
+  std::map<uint64_t, size_t> by_piece;
+  for (const Batch& batch : further_) {
+    if (batch.header.piece.span != kSpan) continue;
+    EXPECT_LT(by_piece[batch.header.piece.boot] += batch.flows.size(), 400'000);
+    EXPECT_TRUE(!batch.header.seal || batch.header.seal->lossy());
+  }
+  EXPECT_GT(Counted("breaks", "too many connections"), 0);
+}
+
 TEST_F(Keeping, SpansThatCannotBeStoredForAnHourStayWhole) {
   RunUntil(kT - kSecond);
   SendASecond();

@@ -69,6 +69,39 @@ void OpenSpans::StopWatching() {
   for (Host& host : hosts_) host.first_watched = kMaxSpan;
 }
 
+void OpenSpans::MakeRoom(Micros time) {
+  const auto is_heavy = [](const SpanRecords& records) { return records.bytes_to_seal() > kMostBytesToSeal; };
+  // Attempts count fourfold. They are few but in a scan, and the limit is set for the starts of a full site.
+  size_t bytes = 0;
+  bool any_heavy = false;
+  const auto weigh = [&](const SpanRecords& records) {
+    bytes += sizeof records + records.bytes() + 3 * records.refused.size() * sizeof(RefusedRecord);
+    any_heavy |= is_heavy(records);
+  };
+  for (const Host& host : hosts_) std::ranges::for_each(host.open, weigh);
+  for (const auto& [key, records] : late_) weigh(records);
+  if (!any_heavy && bytes <= kMostBytes) return;
+  SealLate(time);
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    for (size_t place = 0; place < hosts_[id].open.size(); ++place) {
+      const SpanRecords& records = hosts_[id].open[place];
+      if (is_heavy(records) || (bytes > kMostBytes && !records.empty())) Spill(id, place, time);
+    }
+  }
+}
+
+// No late records may be waiting.
+void OpenSpans::Spill(HostId id, size_t place, Micros time) {
+  std::vector<SpanRecords>& open = hosts_[id].open;
+  const SpanId span = hosts_[id].first_open + static_cast<SpanId>(place);
+  open.resize(std::max(open.size(), place + 2));
+  PassOnActive(span, open[place], open[place + 1]);
+  LateRecords(id, span) = std::exchange(open[place], {.incomplete = true});
+  SealLate(time);
+  for (const size_t exporter : placement_->WatchersOf(id))
+    exporters_[exporter].CountDoubt(Exporter::kTooMany, time);
+}
+
 void OpenSpans::SealDue(Micros time) {
   std::vector<std::optional<Micros>> hindsights;
   hindsights.reserve(exporters_.size());

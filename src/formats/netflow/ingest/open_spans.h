@@ -22,6 +22,9 @@ class OpenSpans {
   static constexpr Micros kCatalogPeriod = 5 * kSecond;
   // With more than this in its spans, none that is due waits any longer.
   static constexpr size_t kMostWaitingBytes = 512 << 20;
+  // Past either of these, MakeRoom does not even wait until a span is due.
+  static constexpr size_t kMostBytes = 1 << 30;
+  static constexpr size_t kMostBytesToSeal = 256 << 20;  // of one host's span
 
   // The references must outlive it. `run` and `sink` are as the Assembler's.
   OpenSpans(std::deque<Exporter>& exporters, const Attempts& attempts, Drops& drops, uint64_t run,
@@ -54,6 +57,9 @@ class OpenSpans {
   // No span that is sealed from now on is complete, or waits for its exporters.
   void StopWatching();
 
+  // Call it after every few thousand records. What takes too much memory goes into further pieces, and leaves
+  // its spans incomplete. No record is dropped.
+  void MakeRoom(Micros time);
   void SealDue(Micros time);
   // Seals all that waits, in incomplete spans, and forgets the hosts.
   void SealAll(Micros time);
@@ -79,6 +85,7 @@ class OpenSpans {
   void Seal(HostId id, const PieceId& piece, std::span<SpanRecords> records, OpenPiece::Marks marks,
             Micros time, Carry& carry);
   void SealLate(Micros time);
+  void Spill(HostId id, size_t place, Micros time);
   void SealWaiting(HostId id, Micros time);
   void SealFirstSpan(HostId id, bool whole, Micros time);
   Progress ProgressOf(HostId id, Micros time);

@@ -13,7 +13,7 @@ namespace ripplemap::netflow {
 // remembers the servers that it finds. Not thread safe.
 class Orienter {
  public:
-  static constexpr size_t kMaxWaiting = 1 << 18;
+  static constexpr size_t kMaxWaiting = 1 << 18;  // 46 MB, and about 100 MB more while it decides
 
   struct Waiting {
     size_t exporter = 0;

@@ -20,7 +20,7 @@ Parts::Part Parts::Add(const Half& half, const Endpoints& ends, Micros delay) {
   const bool later = half.flags != 0 && !has_syn;
   if (later && brief) return {Kind::kLater, half.start};
 
-  const std::pair key(
+  const uint64_t key = Fingerprint(
       half.of_client ? ends : Endpoints{ends.server, ends.client, ends.server_port, ends.client_port},
       half.udp);
   const Known part = {.start = half.start, .end = half.end, .closed = half.closed, .brief = brief};
@@ -34,8 +34,8 @@ Parts::Part Parts::Add(const Half& half, const Endpoints& ends, Micros delay) {
   const bool continues =
       !has_syn && half.start > known.start && half.start <= known.end + (known.closed ? 0 : delay);
   if (!repeats && !continues) return {later ? Kind::kLater : Kind::kFirst, half.start};
-  found->second.end = std::max(known.end, half.end);
-  if (repeats) return {later ? Kind::kLater : Kind::kFirstAgain, std::max(half.start, known.end)};
+  found->second.end = std::max<Micros>(known.end, half.end);
+  if (repeats) return {later ? Kind::kLater : Kind::kFirstAgain, std::max<Micros>(half.start, known.end)};
   if (!later && known.brief && half.start > known.end) return {Kind::kFirstOrLater, half.start};
   found->second.start = known.start;
   return {Kind::kLater, half.start};

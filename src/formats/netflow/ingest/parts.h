@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <utility>
-
 #include "formats/netflow/ingest/half.h"
 
 namespace ripplemap::netflow {
@@ -12,7 +10,7 @@ namespace ripplemap::netflow {
 // first part's, and some export no flags at all. This tells which part a record is. Not thread safe.
 class Parts {
  public:
-  static constexpr size_t kMaxUnfinished = 16 << 20;
+  static constexpr size_t kMaxUnfinished = 7'000'000;  // 210 MB
 
   enum class Kind {
     kFirst,
@@ -36,13 +34,13 @@ class Parts {
  private:
   struct Known {
     Micros start;
-    Micros end;
-    bool closed;
-    bool brief;  // its last part was
+    Micros end : 62;
+    uint64_t closed : 1;
+    uint64_t brief : 1;  // its last part was
   };
 
-  // By direction, and whether it is UDP.
-  absl::flat_hash_map<std::pair<Endpoints, bool>, Known> unfinished_;
+  // By the Fingerprint of its direction, and of whether it is UDP.
+  absl::flat_hash_map<uint64_t, Known> unfinished_;
 };
 
 }  // namespace ripplemap::netflow

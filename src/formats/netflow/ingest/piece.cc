@@ -9,6 +9,9 @@
 namespace ripplemap::netflow {
 namespace {
 
+// Of one host's attempts. Any more stay in doubt for good.
+constexpr size_t kMostUndecided = 100'000;
+
 Direction Opposite(Direction direction) {
   if (direction == Direction::kLocal) return direction;
   return direction == Direction::kInbound ? Direction::kOutbound : Direction::kInbound;
@@ -167,7 +170,7 @@ std::vector<FlowRecord> OpenPiece::Draft::DecideAttempts(const Outlook& outlook,
       const bool earlier = record.start < SpanStart(span_);
       if (!earlier && over <= std::max(outlook.heard_until, record.start)) return false;
       if (over > outlook.heard_until || over >= SpanStart(span_ + 1)) {
-        carry.undecided.push_back(record);
+        if (carry.undecided.size() < kMostUndecided) carry.undecided.push_back(record);
       } else if (!std::exchange(failed, true)) {
         failures.push_back({.ends = record.ends,
                             .start = std::max(over, SpanStart(span_)),

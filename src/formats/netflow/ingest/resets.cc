@@ -7,7 +7,7 @@
 namespace ripplemap::netflow {
 namespace {
 
-constexpr size_t kMostResets = 1 << 20;
+constexpr size_t kMostResets = 1 << 20;  // 100 MB
 
 }  // namespace
 

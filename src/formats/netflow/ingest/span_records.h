@@ -54,6 +54,8 @@ struct SpanRecords {
   size_t bytes() const {
     return starts.bytes() + active.size() * sizeof(ActiveRecord) + refused.size() * sizeof(RefusedRecord);
   }
+  // About what sealing them takes, if each attempt is of another channel, as in a port scan.
+  size_t bytes_to_seal() const { return starts.size() * 100 + active.size() * 250 + refused.size() * 800; }
 };
 
 }  // namespace ripplemap::netflow

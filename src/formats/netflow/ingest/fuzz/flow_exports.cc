@@ -1,5 +1,7 @@
-// Feeds messages, each after a 2-byte length, through the decoder and on into sealed batches.
+// Feeds messages, each after a 2-byte length, through the decoder and on into sealed batches. A
+// finisher then judges the same flows from the store, as after a crash.
 #include "formats/netflow/ingest/assembler.h"
+#include "formats/netflow/ingest/ended_run.h"
 #include "formats/netflow/ingest/intake.h"
 #include "formats/netflow/ingest/memory_intake.h"
 #include "plumbing/base/fuzzing.h"
@@ -17,10 +19,11 @@ void ripplemap::Fuzz(std::string_view input) {
   std::deque<netflow::Exporter> exporters = MakeExporters(config, {}, metrics, drops);
   netflow::MemoryIntake store;
   netflow::Shelf shelf(store);
-  netflow::Intake intake(config, exporters, shelf, /*run=*/0, kNow, [](const auto&) {});
-  netflow::Assembler assembler(
-      config, {exporters, shelf, metrics, drops, [](const std::string& batch) { DecodeBatch(batch); }}, {},
-      /*run=*/0, kNow);
+  netflow::Intake intake(config, exporters, shelf, /*run=*/0, kNow,
+                         [&](const auto& batch) { store.Add(*batch); });
+  const PieceWriter::Sink decode = [](const std::string& batch) { DecodeBatch(batch); };
+  netflow::Assembler assembler(config, {exporters, shelf, metrics, drops, decode}, {},
+                               /*run=*/0, kNow);
   assembler.SetCatalog(std::make_shared<const Catalog>(catalog), kNow - 2 * kSpanLength);
 
   netflow::Cursor messages(input);
@@ -33,4 +36,6 @@ void ripplemap::Fuzz(std::string_view input) {
   for (int span = 1; span <= 2; ++span) assembler.Advance(kNow + span * kSpanLength);
   while (assembler.FinishSome()) {
   }
+  netflow::FinishRun({store, [&] { return std::vector{catalog}; }, {}, decode, [] {}}, /*run=*/0,
+                     SpanOf(kNow));
 }
