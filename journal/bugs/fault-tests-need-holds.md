@@ -30,4 +30,4 @@ Stalls of single CPUs hardly matter, since another CPU ends the hold. Three runs
 - Each first waits for 5 s in which stalls take under 3% of the CPUs' time. After five minutes it runs anyway.
 - A verdict ends with one breach of each kind, and counts the hosts that stalls stopped. A test that lacks holds gives that count.
 
-**Cost.** These tests now meet fewer stalls. They still fail on a machine that is throttled for over five minutes, or that begins to be as the run starts.
+**Cost.** These tests now meet fewer stalls. They still failed on a machine that was throttled for longer, until they were [judged by the time to hold](tests-demanded-forbidden-holds.md). The wait is now one minute.

@@ -5,12 +5,14 @@
 #include <atomic>
 #include <csignal>
 #include <random>
+#include <set>
 
 #include "mesh/audit/capture.h"
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/clock.h"
 #include "tests/agent/rig/cpu_limit.h"
 #include "tests/agent/rig/load_process.h"
+#include "tests/agent/rig/resend_watch.h"
 #include "tests/agent/rig/rig.h"
 
 namespace ripplemap {
@@ -64,6 +66,19 @@ void CompareWithFaults(const std::vector<Fault>& faults, FaultAuditResult& resul
   }
 }
 
+// A hold is under TCP's timers only while the machine runs. A stall that stretches one, or that keeps its
+// client from acknowledging, draws a resend that no agent could prevent.
+void ExcuseStalledHolds(ripplemesh::TimerProbe& client_probe, FaultAuditResult& result) {
+  const std::vector<ripplemesh::Stall> stalls = client_probe.Finish();
+  std::set<ripplemesh::SocketName> clients;
+  result.late_clients += std::erase_if(result.wire.resends, [&](const ripplemesh::Resend& resend) {
+    if (resend.held == 0 || !IsByStall(resend, stalls, client_probe.late_ticks())) return false;
+    clients.insert(resend.client);
+    return true;
+  });
+  result.wire.disturbed_holds -= std::min<uint64_t>(result.wire.disturbed_holds, clients.size());
+}
+
 }  // namespace
 
 bool FaultAuditResult::Passed() const {
@@ -101,6 +116,7 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
     });
   });
   ripplemesh::TimerProbe probe;
+  ripplemesh::TimerProbe client_probe(kLoadPriority, kProbeSleep);
   std::vector<Answer> answers = kOneShotAnswers;
   for (int i = 0; i < (options.keep_alive ? kKeepAliveWeight : 0); ++i)
     answers.insert(answers.end(), kKeepAliveAnswers.begin(), kKeepAliveAnswers.end());
@@ -129,6 +145,7 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   if (options.cpus == 1) {
     result.late_clients = std::erase_if(
         result.wire.resends, [](const ripplemesh::Resend& resend) { return !resend.MayBeByHost(); });
+    ExcuseStalledHolds(client_probe, result);
   }
   CompareWithFaults(faults, result);
   return result;

@@ -13,7 +13,6 @@ namespace {
 
 constexpr Micros kEarliestProbe = 4 * kMillisecond;
 constexpr Micros kLongestHold = 2750;
-constexpr Micros kProbeSleep = 200;
 constexpr Micros kUnseenStall =
     3 * kProbeSleep;  // the probe may sleep into a stall, and get a turn within it
 

@@ -9,6 +9,9 @@
 
 namespace ripplemap {
 
+// Of a TimerProbe whose stalls IsByStall reads.
+inline constexpr Micros kProbeSleep = 200;
+
 // How much of that time they cover. They must not overlap.
 Micros TimeStalled(const std::vector<ripplemesh::Stall>& stalls, Micros from, Micros until);
 
