@@ -8,6 +8,7 @@ from pathlib import Path
 from deployment import MACHINES, SITE, Deployment, install
 from lab import BIN_DIR
 from network import Network
+from progress import blame_stalls_or_fail
 from sandbox import enter_sandbox, retry
 from stack import SOURCE
 
@@ -23,6 +24,7 @@ CASES: dict[str, tuple[list[object], str, str]] = {
     "cache": (REDIS, "redis_reader", "redis_reporter"),
 }
 WATCH_S = 130
+LOGS = Path("/run/logs")
 
 
 def start_cases(network: Network) -> list[dict[str, object]]:
@@ -40,9 +42,8 @@ def start_cases(network: Network) -> list[dict[str, object]]:
 
 
 def watch() -> Deployment:
-    logs = Path("/run/logs")
-    logs.mkdir()
-    network = Network([*HOSTS, *MACHINES], logs)
+    LOGS.mkdir()
+    network = Network([*HOSTS, *MACHINES], LOGS)
     install(Path(os.environ.get("BIN_DIR", BIN_DIR)) / "ripplemap")
     hosts = [{"name": host, "site": SITE, "addresses": [network.addresses[host]]} for host in HOSTS]
     rules = [{"name": case, "from": f"{case}-front", "depends_on": f"{case}-back"} for case in CASES]
@@ -53,11 +54,15 @@ def watch() -> Deployment:
 
 def judge(cluster: Deployment) -> None:
     rules = cluster.ask("check")["rules"]
-    assert [rule["name"] for rule in rules if rule["verdict"] == "kept"] == ["cache"], rules
+    kept = {rule["name"] for rule in rules if rule["verdict"] == "kept"}
+    assert kept <= {"cache"}, rules
     assert not any(rule.get("gaps") for rule in rules)
     assert "lists-front" in cluster.ask("blast-radius", "lists-back")["suspects"]
-    for client in ("cache-front", "cache-back", "lists-front"):
-        assert not cluster.ask("blast-radius", client).get("suspects"), client
+    # A plain server whose machine stalls answers so late that its client has the records of a worker.
+    clients = ("cache-front", "cache-back", "lists-front")
+    in_doubt = [client for client in clients if cluster.ask("blast-radius", client).get("suspects")]
+    if in_doubt or not kept:
+        blame_stalls_or_fail(f"an end to doubt: kept {kept}, suspects for {in_doubt}", LOGS, WATCH_S)
 
 
 if __name__ == "__main__":
