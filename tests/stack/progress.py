@@ -1,18 +1,61 @@
-"""What a test does when its wait for holds or proofs runs out. tools/time_to_hold.py has the rule."""
+"""What a test does when it lacks some progress that a stalling machine can't make."""
 
+import itertools
+import os
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
 TOOL = Path(__file__).resolve().parents[2] / "tools/time_to_hold.py"
+PROBE_SLEEP_S = 0.01
+LATE_S = 0.001
+BEARABLE_STALLS = 0.05
 
 
 def blame_stalls_or_fail(missing: str, logs: Path, seconds: float, until: float | None = None) -> None:
     """Raises, unless the agents' logs show that stalls forbade them to hold during the wait.
 
-    It then prints that evidence, and the test goes on to its checks of safety.
+    It then prints that evidence, and the test goes on to its checks of safety. The tool has the rule.
     """
     wait = [f"--seconds={seconds}", f"--until={until or time.time()}"]
     result = subprocess.run([TOOL, logs, f"--missing={missing}", *wait], stdout=sys.stderr, check=False)
     assert result.returncode == 0, missing
+
+
+class StallWatch:
+    """For a test with no holds, in which stalls rightly leave the product in doubt. Needs root.
+
+    While it is entered, a thread that outranks all others samples how often each CPU is away.
+    """
+
+    def __init__(self) -> None:
+        self._samples = self._late = 0
+        self._stopping = threading.Event()
+        self._thread = threading.Thread(target=self._watch, daemon=True)
+
+    def __enter__(self) -> "StallWatch":
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stopping.set()
+        self._thread.join()
+
+    def blame_or_fail(self, missing: str) -> None:
+        """As blame_stalls_or_fail."""
+        share = self._late / max(self._samples, 1)
+        evidence = f"{share:.1%} of {self._samples} timers were over 1 ms late. Missing: {missing}"
+        assert share > BEARABLE_STALLS, evidence
+        print(f"Progress not judged: {evidence}", file=sys.stderr)
+
+    def _watch(self) -> None:
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(90))
+        for cpu in itertools.cycle(os.sched_getaffinity(0)):
+            os.sched_setaffinity(0, {cpu})
+            due = time.monotonic() + PROBE_SLEEP_S
+            if self._stopping.wait(PROBE_SLEEP_S):
+                return
+            self._samples += 1
+            self._late += time.monotonic() > due + LATE_S

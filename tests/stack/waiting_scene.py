@@ -8,7 +8,7 @@ from pathlib import Path
 from deployment import MACHINES, SITE, Deployment, install
 from lab import BIN_DIR
 from network import Network
-from progress import blame_stalls_or_fail
+from progress import StallWatch
 from sandbox import enter_sandbox, retry
 from stack import SOURCE
 
@@ -24,7 +24,6 @@ CASES: dict[str, tuple[list[object], str, str]] = {
     "cache": (REDIS, "redis_reader", "redis_reporter"),
 }
 WATCH_S = 130
-LOGS = Path("/run/logs")
 
 
 def start_cases(network: Network) -> list[dict[str, object]]:
@@ -41,18 +40,20 @@ def start_cases(network: Network) -> list[dict[str, object]]:
     return services
 
 
-def watch() -> Deployment:
-    LOGS.mkdir()
-    network = Network([*HOSTS, *MACHINES], LOGS)
+def watch(stalls: StallWatch) -> Deployment:
+    logs = Path("/run/logs")
+    logs.mkdir()
+    network = Network([*HOSTS, *MACHINES], logs)
     install(Path(os.environ.get("BIN_DIR", BIN_DIR)) / "ripplemap")
     hosts = [{"name": host, "site": SITE, "addresses": [network.addresses[host]]} for host in HOSTS]
     rules = [{"name": case, "from": f"{case}-front", "depends_on": f"{case}-back"} for case in CASES]
     cluster = Deployment(network, {"hosts": hosts, "services": start_cases(network), "never": rules})
-    time.sleep(WATCH_S)
+    with stalls:
+        time.sleep(WATCH_S)
     return cluster
 
 
-def judge(cluster: Deployment) -> None:
+def judge(cluster: Deployment, stalls: StallWatch) -> None:
     rules = cluster.ask("check")["rules"]
     kept = {rule["name"] for rule in rules if rule["verdict"] == "kept"}
     assert kept <= {"cache"}, rules
@@ -62,9 +63,10 @@ def judge(cluster: Deployment) -> None:
     clients = ("cache-front", "cache-back", "lists-front")
     in_doubt = [client for client in clients if cluster.ask("blast-radius", client).get("suspects")]
     if in_doubt or not kept:
-        blame_stalls_or_fail(f"an end to doubt: kept {kept}, suspects for {in_doubt}", LOGS, WATCH_S)
+        stalls.blame_or_fail(f"an end to doubt: kept {kept}, suspects for {in_doubt}")
 
 
 if __name__ == "__main__":
     enter_sandbox()
-    judge(watch())
+    watched = StallWatch()
+    judge(watch(watched), watched)

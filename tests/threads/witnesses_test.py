@@ -7,6 +7,7 @@ from pathlib import Path
 
 import lab
 from lab import LINKED, RELEASED, Score
+from progress import StallWatch  # from tests/stack, which lab has put on the path
 
 
 def play(runtime: str, cells: str, seconds: int) -> dict[str, Score]:
@@ -18,15 +19,21 @@ def play(runtime: str, cells: str, seconds: int) -> dict[str, Score]:
 
 
 class WitnessesTest(unittest.TestCase):
+    def expect_share(self, share: float, least: float, what: object = "") -> None:
+        """Stalls make timers due before answers, and the linker must then release less."""
+        if share < least:
+            self.stalls.blame_or_fail(f"a share of {least}, beyond {share:.2f} {what}")
+
     def check(
         self, runtime: str, least: dict[str, float], false: str = "", callees: str = "B C", seconds: int = 3
     ) -> dict[str, Score]:
         """`least` has the share of calls that each true cell must have released."""
         false_cells = [f"false-{mode}" for mode in false.split()]
-        scores = play(runtime, f"^({'|'.join([*least, *false_cells])})$", seconds)
+        with StallWatch() as self.stalls:
+            scores = play(runtime, f"^({'|'.join([*least, *false_cells])})$", seconds)
         for name, share in least.items():
             for callee in callees.split():
-                self.assertGreaterEqual(scores[name].share(callee, RELEASED), share, (name, callee))
+                self.expect_share(scores[name].share(callee, RELEASED), share, (name, callee))
         for name in false_cells:
             self.assertGreater(scores[name].share("B", LINKED), 0.1, f"{name} would fool no link")
         for name, score in scores.items():
@@ -42,9 +49,9 @@ class WitnessesTest(unittest.TestCase):
         scores = self.check("gunicorn", least, "timer", "B", seconds=5)
         # The service has a timer every 100 ms, which is due before half of these answers.
         for name, share in (least | {"busy-nap-5": 0.3, "busy-5": 0.15}).items():
-            self.assertGreaterEqual(scores[name].share("C", RELEASED), share, name)
+            self.expect_share(scores[name].share("C", RELEASED), share, name)
         for name in ("busy-nap-5", "busy-5", "nap-20"):
-            self.assertGreaterEqual(min(map(scores[name].untimed_share, "BC")), 0.7, name)
+            self.expect_share(min(map(scores[name].untimed_share, "BC")), 0.7, name)
 
     def test_java_with_a_client_whose_own_threads_read(self) -> None:
         self.check("java-sync", {"light-20": 0.1}, "timer single any")
@@ -55,15 +62,15 @@ class WitnessesTest(unittest.TestCase):
     def test_the_jvms_own_timers_are_passed_over(self) -> None:
         # Those alone would leave a third, beside the service's timer.
         scores = self.check("java-default", {"nap-20": 0.5}, callees="B")
-        self.assertGreaterEqual(min(map(scores["nap-20"].untimed_share, "BC")), 0.9)
+        self.expect_share(min(map(scores["nap-20"].untimed_share, "BC")), 0.9)
 
     def test_go(self) -> None:
         self.check("go-http", {"light-0": 0.2}, "forget timer compute")
 
     def test_go_with_calls_in_the_handler(self) -> None:
         scores = self.check("go-direct", {"busy-5": 0.5}, "timer optional padded", callees="B")
-        self.assertGreaterEqual(scores["busy-5"].share("C", RELEASED), 0.3)
-        self.assertGreaterEqual(scores["busy-5"].untimed_share("C"), 0.5)
+        self.expect_share(scores["busy-5"].share("C", RELEASED), 0.3)
+        self.expect_share(scores["busy-5"].untimed_share("C"), 0.5)
 
     def test_node(self) -> None:
         self.check("node", {"light-0": 0.2, "light-20": 0.05}, "timer commit compute")
