@@ -12,6 +12,8 @@ State: fixed
 
 **Fix.** A version or a change of the settings needs half of the collectors in each of two sites. Where etcd is empty and a replica is away, a takeover needs most of the collectors in all sites but one. What every replica has needs no such witness, so one site's collectors still do while all controllers are up, as in a restore. A pause still needs only one site.
 
+**A regression, mended.** A tester (a model) put collectors in two sites and a third controller elsewhere, as is usual with two data centres. Losing one site then stopped all versions and commands. In that layout one site witnesses, and the rare takeover after etcd's loss must hear both.
+
 **Options that lost.** To refuse only beside an empty disk would have cost nothing in calm, but an old disk looks like a sound one. To demand replicas in both of two sites would let one machine stop all publishing, which is why that rule was dropped before.
 
 **Cost.** Publishing waits for a second site's collectors. It stops while a controller is away and only one site's collectors answer, which now includes a cut between the only two sites. With one site, a takeover after etcd's loss with a controller away needs over half of the collectors, and not just half.

@@ -94,6 +94,8 @@ class Archive {
   // they do, or only failing members have yet to answer, so that a silent member costs no time.
   bool EnoughAgree(const std::function<bool(const pb::ReplicaRecord&)>& test);
 
+  // Whether writes can go on without any one site.
+  bool OutlivesASite() const { return site_count_ > 2; }
   const std::vector<ArchiveMember>& members() const { return members_; }
 
  private:

@@ -42,7 +42,7 @@ class Elector {
 
   const std::string name_;
   const LeaderParts parts_;
-  Witnesses witnesses_{parts_.sites, parts_.clock, parts_.place};
+  Witnesses witnesses_{parts_.sites, parts_.archive, parts_.clock, parts_.place};
   CommandAges ages_{parts_.clock};
   std::optional<Claim> claim_;
   LeaseWatch lease_;

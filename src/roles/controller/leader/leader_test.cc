@@ -32,7 +32,7 @@ class Term : public testing::Test {
     EXPECT_TRUE(Eventually([&] {
       return std::ranges::all_of(client.Collectors(), &std::string::empty, &CollectorStatus::error);
     }));
-    witnesses_.emplace(sites_, clock_, NodePlace());
+    witnesses_.emplace(sites_, archive_, clock_, NodePlace());
     leader_.emplace(parts_, registry_.Campaign("c0").value_or(Claim()), *witnesses_);
   }
 

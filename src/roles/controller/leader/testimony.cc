@@ -45,7 +45,8 @@ void AddPause(uint64_t id, std::vector<pb::PauseFlag>& pauses) {
 
 }  // namespace
 
-Testimony::Testimony(const std::vector<std::string>& sites) : heard_(sites.empty()) {
+Testimony::Testimony(const std::vector<std::string>& sites, bool replicas_outlive_a_site)
+    : heard_(sites.empty()), witnessing_sites_(sites.size() > 2 || !replicas_outlive_a_site ? 2 : 1) {
   for (const std::string& site : sites) sites_.try_emplace(site);
 }
 
@@ -183,7 +184,7 @@ std::vector<pb::PauseFlag> Testimony::Objections() const {
 }
 
 size_t Testimony::CountOf(Sites sites) const {
-  return std::min<size_t>(sites == Sites::kOne ? 1 : 2, sites_.size());
+  return std::min<size_t>(sites == Sites::kOne ? 1 : witnessing_sites_, sites_.size());
 }
 
 template <typename Count>

@@ -41,7 +41,9 @@ struct Precedent {
 // One controller's side of that exchange, with no clock or socket. Not thread-safe.
 class Testimony {
  public:
-  explicit Testimony(const std::vector<std::string>& sites);
+  // With `replicas_outlive_a_site`, one site's collectors are never needed: of just two sites, one then
+  // witnesses.
+  explicit Testimony(const std::vector<std::string>& sites, bool replicas_outlive_a_site = false);
 
   // These four take only what is safe on the replicas, and return whether it is news for the collectors.
   bool NoteInForce(const pb::Head& head);
@@ -97,6 +99,7 @@ class Testimony {
   std::map<uint64_t, pb::Watermark::Stamp> heard_pauses_;
   uint64_t earliest_fence_ = UINT64_MAX;  // that any agent has had
   bool heard_;
+  size_t witnessing_sites_;
 };
 
 }  // namespace ripplemap::controller

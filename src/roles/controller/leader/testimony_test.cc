@@ -35,8 +35,9 @@ TEST(Testimony, APauseThatWasNeverTakenInCountsHoweverOld) {
 }
 
 // The collectors in `up`, by their bits, answer. Those in `told` have version 2, and the others version 1.
-Testimony AfterAsking(const std::vector<std::string>& sites, size_t each, uint32_t up, uint32_t told) {
-  Testimony testimony(sites);
+Testimony AfterAsking(const std::vector<std::string>& sites, size_t each, uint32_t up, uint32_t told,
+                      bool has_tiebreaker = false) {
+  Testimony testimony(sites, has_tiebreaker);
   uint32_t bit = 1;
   for (const std::string& site : sites) {
     std::vector<CollectorStatus> answers(each);
@@ -70,6 +71,15 @@ TEST(Testimony, WhateverWasWitnessedIsKnownToAnyoneWhoHasHeardEnough) {
       }
     }
   }
+}
+
+TEST(Testimony, WithAThirdSiteThatOnlyBreaksTiesEitherOfTwoMayBeLost) {
+  const auto after = [](uint32_t up) {
+    return AfterAsking({"a", "b"}, 3, up, 0b000111, /*has_tiebreaker=*/true);
+  };
+  EXPECT_TRUE(after(0b000111).HaveSynced(2));
+  EXPECT_TRUE(after(0b111000).Find().value().witnesses_unheard);
+  EXPECT_FALSE(after(0b110110).Find().value().witnesses_unheard);
 }
 
 // A collector dies with pause 1, which the settings have yet to take in.

@@ -23,8 +23,9 @@ std::vector<std::string> NamesOf(const std::map<std::string, SiteClient>& sites)
 
 }  // namespace
 
-Witnesses::Witnesses(std::map<std::string, SiteClient>& sites, const Clock& clock, NodePlace place)
-    : clock_(clock), testimony_(NamesOf(sites)) {
+Witnesses::Witnesses(std::map<std::string, SiteClient>& sites, const Archive& archive, const Clock& clock,
+                     NodePlace place)
+    : clock_(clock), testimony_(NamesOf(sites), archive.OutlivesASite()) {
   clocks_.SetOwnPlace(std::move(place));
   for (auto& site : sites) {
     threads_.emplace_back(kExchangePause,

@@ -19,7 +19,8 @@ namespace ripplemap::controller {
 class Witnesses {
  public:
   // `sites` and `clock` must outlive it. `place` is this controller's.
-  Witnesses(std::map<std::string, SiteClient>& sites, const Clock& clock, NodePlace place);
+  Witnesses(std::map<std::string, SiteClient>& sites, const Archive& archive, const Clock& clock,
+            NodePlace place);
 
   // The vote of this controller's clock and the collectors'. Each site has been asked once Find succeeds.
   const ClockVote& clocks() const { return clocks_; }
