@@ -97,6 +97,13 @@ TEST(Machines, OneKernelIsATrialOnlyOnceEveryPeerHasShownIt) {
   EXPECT_FALSE(Machines(own, peers, disk).Apart(1));
 }
 
+TEST(Machines, KnownIssueTwoAddressesOfOneMachineAreNoTrialUnlessTheOperatorAsks) {
+  MemoryDisk disk;
+  Machines machines({.machine = "a", .kernel = "1"}, {{.machine = "b"}}, disk);
+  machines.Note(0, "1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(machines.Apart(0)), "Apart");
+}
+
 TEST(Machines, APeerThatNamesNoKernelIsPlacedByTheConfigOnceItAnswers) {
   MemoryDisk disk;
   Machines machines({.machine = "a", .kernel = "1"}, {{.machine = "a"}, {.machine = "b"}}, disk);
