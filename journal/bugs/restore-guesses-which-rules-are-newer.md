@@ -17,9 +17,13 @@ State: fixed
 | One has the other's last entry | It wins, in rules and in listed entries |
 | They have parted, at a catalog that can be read | Both sides' changes since then are kept. If that changes the backup's rules, the restore says so and pauses |
 | A new cluster was founded with rules that the backup's once had | Those count as old |
-| Nothing, as with a backup of 0.6.0 | Exemptions and `never` rules are kept. A declared call that only one side has is left out, and named |
+| Nothing, as with backups of 0.6.0 that are over 16 catalogs apart | Exemptions and `never` rules are kept. A declared call that only one side has is left out, and named |
 
 The entries are in the settings and not in the catalog, since each map has a copy of that. The hash also shows when an older release has changed the rules without adding an entry.
+
+Where both sides changed one rule, the one that doesn't allow holds stays.
+
+**What failed.** The first fix gave 0.6.0's settings no descent, and fell back on the catalogs that both lists of earlier ones share. A tester (a model) showed that a stand-in's list lacks the very catalog that it came from, so a change that was undone looked like none. Such settings now take their earlier catalogs for their descent (`AChangeThatWasUndoneBetweenTwoBackupsWithNoDescentStaysUndone`).
 
 **Cost.** Up to 64 entries, or 4 KiB, in the settings.
 

@@ -90,7 +90,8 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
   }
   if (reply.catalogs_joined()) {
     fmt::print(
-        "The cluster's catalog and the backup's had parted, so it now has rules of both. Experiments are "
+        "The cluster's catalog and the backup's had parted, so it now has the changes of both. Experiments "
+        "are "
         "paused: "
         "check `ripplemap catalog show`, and run `ripplemap resume`.\n");
   }

@@ -34,18 +34,37 @@ void Append(Order order, Descent& descent) {
   if (descent.size() > kOrdersKept) descent.erase(descent.begin() + 1);
 }
 
-}  // namespace
+// After a recovery, 0.6.0's list of earlier catalogs lacks the one that it went on from.
+Descent FromEarlierCatalogs(const pb::StoredSettings& stored, const pb::Catalog& catalog) {
+  Descent descent;
+  if (catalog.has_recovered()) return descent;
+  for (const std::string& blob : stored.earlier_catalogs()) descent.Add()->set_catalog(blob);
+  return descent;
+}
 
-void NoteOrder(const pb::Catalog& catalog, pb::StoredSettings& stored) {
+Order OrderOf(const pb::StoredSettings& stored, const pb::Catalog& catalog) {
   Order order;
   order.set_catalog(stored.catalog());
   order.set_rules(HashOfRules(catalog));
-  Append(std::move(order), *stored.mutable_descent());
+  return order;
+}
+
+}  // namespace
+
+void NoteOrder(const pb::Catalog& catalog, pb::StoredSettings& stored) {
+  if (stored.descent().empty()) *stored.mutable_descent() = FromEarlierCatalogs(stored, catalog);
+  Append(OrderOf(stored, catalog), *stored.mutable_descent());
 }
 
 Descent DescentOf(const pb::StoredSettings& stored, const pb::Catalog& catalog) {
-  const Descent& descent = stored.descent();
-  return descent.empty() || descent.rbegin()->rules() != HashOfRules(catalog) ? Descent() : descent;
+  if (!stored.descent().empty() && HasRulesOf(*stored.descent().rbegin(), catalog)) return stored.descent();
+  Descent descent = FromEarlierCatalogs(stored, catalog);
+  Append(OrderOf(stored, catalog), descent);
+  return descent;
+}
+
+bool HasRulesOf(const Order& order, const pb::Catalog& catalog) {
+  return order.rules() == HashOfRules(catalog);
 }
 
 bool Succeeds(const Descent& later, const Descent& earlier) {
@@ -63,9 +82,12 @@ bool HadRules(const Descent& descent, const pb::Catalog& catalog) {
   return std::ranges::count(descent, HashOfRules(catalog), &Order::rules) > 0;
 }
 
-std::string LastSharedOrder(const Descent& a, const Descent& b) {
+std::optional<Order> LastSharedOrder(const Descent& a, const Descent& b) {
   const auto shared = std::find_if(a.rbegin(), a.rend(), [&](const Order& order) { return Has(b, order); });
-  return shared == a.rend() ? "" : shared->catalog();
+  if (shared == a.rend()) return std::nullopt;
+  const bool may_have_gap =
+      std::max(a.size(), b.size()) == kOrdersKept && shared->catalog() == a[0].catalog();
+  return may_have_gap ? std::nullopt : std::optional(*shared);
 }
 
 void AddOrders(const Descent& other, Descent& descent) {

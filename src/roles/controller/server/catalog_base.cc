@@ -63,21 +63,27 @@ CatalogBase FindBase(const CatalogLine& saved, const CatalogLine& present, const
   if (AreInOneLine(saved, present))
     return {.descent = Includes(saved.settings, present.settings) ? ours : theirs};
 
-  CatalogBase base = {
-      .first = ReadIfKept(archive, LastSharedOrder(ours, theirs)), .parted = true, .descent = ours};
+  CatalogBase base = {.parted = true, .descent = ours};
   AddOrders(theirs, base.descent);
-  if (!base.first) base.first = ReadIfKept(archive, LastSharedCatalog(saved.settings, present.settings));
-  if (base.first) return base;
-  base.first = FoundingCatalog(present.settings, archive);
-  if (saved.settings.origin() != present.settings.origin()) {
-    if (!base.first) base.first = MergeCatalog({}, founding);
-    base.guessed = !HadRules(ours, *base.first);
+  const pb::Catalog first_of_present =
+      FoundingCatalog(present.settings, archive).value_or(MergeCatalog({}, founding));
+  if (const std::optional<pb::StoredSettings::Order> shared = LastSharedOrder(ours, theirs)) {
+    base.first = ReadIfKept(archive, shared->catalog());
+    // One with the same rules will do in its place.
+    for (const std::optional<pb::Catalog>& other :
+         {ReadIfKept(archive, LastSharedCatalog(saved.settings, present.settings)),
+          std::optional(first_of_present)}) {
+      if (!base.first && other && HasRulesOf(*shared, *other)) base.first = other;
+    }
+  } else if (saved.settings.origin() != present.settings.origin()) {
+    base.first = first_of_present;
+    base.guessed = !HadRules(ours, first_of_present);
     if (base.guessed) KeepKnownRules(RulesLatelyHad(saved, archive), *base.first);
-  } else if (!base.first) {
-    base.guessed = true;
-    base.first.emplace().mutable_declared()->MergeFrom(saved.catalog.declared());
-    base.first->mutable_declared()->MergeFrom(present.catalog.declared());
   }
+  if (base.first) return base;
+  base.guessed = true;
+  base.first.emplace().mutable_declared()->MergeFrom(saved.catalog.declared());
+  base.first->mutable_declared()->MergeFrom(present.catalog.declared());
   return base;
 }
 

@@ -136,7 +136,7 @@ void DropLeftovers(const google::protobuf::RepeatedPtrField<Entry>& first,
     if (MessageDifferencer::Equals(entry, began[entry.name()])) return true;
     if (!entry.retired() && !other->second.retired() &&
         !MessageDifferencer::Equals(other->second, began[entry.name()]))
-      overrule(entry.name());
+      overrule(entry.name(), /*of_later=*/false);
     return false;
   };
   later.erase(std::remove_if(later.begin(), later.end(), is_leftover), later.end());
@@ -151,8 +151,8 @@ JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
   pb::Catalog later = present_is_later ? present : saved;
   const pb::Catalog& earlier = present_is_later ? saved : present;
   JoinedCatalog joined;
-  const Overrule overrule = [&](const std::string& what) {
-    joined.left_out.push_back((present_is_later ? "the backup's " : "the cluster's ") + what);
+  const Overrule overrule = [&](const std::string& what, bool of_later) {
+    joined.left_out.push_back((present_is_later != of_later ? "the backup's " : "the cluster's ") + what);
   };
   if (first) {
     DropLeftovers(first->hosts(), earlier.hosts(), *later.mutable_hosts(), overrule);

@@ -129,6 +129,14 @@ TEST(JoinCatalogs, ARuleThatBothHaveChangedIsNamed) {
   EXPECT_THAT(joined.left_out, ElementsAre("the backup's rule"));
 }
 
+TEST(JoinCatalogs, WhereBothHaveChangedARuleTheExemptionStays) {
+  const JoinedCatalog joined = JoinCatalogs(WithRules("adopt { port: 1 holds: EXEMPT }", 1),
+                                            WithRules("adopt { port: 1 holds: ALLOW }", 2), WithRules("", 0));
+  ASSERT_EQ(joined.catalog.adopt_size(), 1);
+  EXPECT_EQ(joined.catalog.adopt(0).holds(), pb::Catalog::AdoptionRule::EXEMPT);
+  EXPECT_THAT(joined.left_out, ElementsAre(testing::StartsWith("the cluster's rule")));
+}
+
 TEST(JoinCatalogs, KeepsTheInstancesOfBoth) {
   const auto with = [](const std::string& service, const std::string& host) {
     return FromText<pb::Catalog>(fmt::format(

@@ -65,6 +65,17 @@ RepeatedPtrField<Rule> Join(const RepeatedPtrField<Rule>& first, const RepeatedP
   auto in_first = ByName(first);
   auto in_earlier = ByName(earlier);
   auto in_later = ByName(later);
+  const auto allows = [](const RepeatedPtrField<Rule>& rules) {
+    return std::ranges::any_of(rules, [](const Rule& rule) { return Allows(rule); });
+  };
+  for (auto& [name, rules] : in_later) {
+    const RepeatedPtrField<Rule>& other = in_earlier[name];
+    if (other.empty() || allows(other) || !allows(rules) || AreSame(other, in_first[name]) ||
+        AreSame(rules, in_first[name]))
+      continue;
+    overrule(name, /*of_later=*/true);
+    rules = other;
+  }
   const auto later_changed = [&](const std::string& name) {
     return !AreSame(in_later[name], in_first[name]) && !AreSame(in_later[name], in_earlier[name]);
   };
@@ -74,7 +85,7 @@ RepeatedPtrField<Rule> Join(const RepeatedPtrField<Rule>& first, const RepeatedP
     if (!later_changed(name)) {
       *joined.Add() = rule;
     } else if (!AreSame(in_earlier[name], in_first[name])) {
-      overrule(name);
+      overrule(name, /*of_later=*/false);
     }
   }
   // Each side's rules keep their order. Where that leaves a choice, a rule that allows holds comes last.

@@ -15,8 +15,9 @@ struct PartedCatalogs {
   const pb::Catalog& later;
 };
 
-// Is told of each change in the earlier catalog that gives way to one in the later.
-using Overrule = std::function<void(const std::string& what)>;
+// Is told of each change that gives way to one in the other catalog. That is the earlier catalog's, unless
+// only the later one's allows holds.
+using Overrule = std::function<void(const std::string& what, bool of_later)>;
 
 // Sets the lists `never`, `outside`, `adopt` and `declared`, with each rule that either catalog has added,
 // changed or removed since the first.

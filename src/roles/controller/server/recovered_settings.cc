@@ -95,6 +95,7 @@ void AddSettings(const pb::StoredSettings& present, const pb::Catalog& founding,
   stored.set_origin(present.has_settings() ? present.origin() : DrawLineage());
   stored.mutable_settings()->set_revision(revision);
 
+  const Descent restored_descent = DescentOf(restored, saved);
   bool whole = true;
   bool is_new_order = false;
   uint32_t applied_as = VersionWhenApplied(saved);
@@ -108,7 +109,7 @@ void AddSettings(const pb::StoredSettings& present, const pb::Catalog& founding,
       saved = std::move(joined.catalog);
       *stored.mutable_descent() = base.descent;
       is_new_order =
-          base.parted && !(HaveSameRules(before, saved) && EndAlike(base.descent, restored.descent()));
+          base.parted && !(HaveSameRules(before, saved) && EndAlike(base.descent, restored_descent));
       if (base.parted) TellOfParting(base, before, in_force, saved, stored, reply);
       reply.mutable_left_out()->Add(joined.left_out.begin(), joined.left_out.end());
       const bool unchanged = in_force.version() >= saved.version() && IsUnchanged(saved, in_force);
@@ -127,7 +128,7 @@ void AddSettings(const pb::StoredSettings& present, const pb::Catalog& founding,
     }
   } catch (const BlobLost&) {
     whole = (same_cluster && !later) || has_that_catalog;
-    *stored.mutable_descent() = restored.descent();
+    *stored.mutable_descent() = restored_descent;
   }
   // Budgets and proofs go by name, and an older catalog may have other names for the ports.
   if (!whole) {

@@ -154,7 +154,9 @@ TEST(RecoverSettings, ANewClustersFirstExemptionStaysUnlessTheBackupHadRemovedIt
 class Lineage {
  public:
   explicit Lineage(const pb::Catalog& founding = SmallCatalog(2))
-      : founding_(founding), draft_(DraftFounding({founding, 1e-4})), catalog_(MergeCatalog({}, founding)) {}
+      : founding_(founding), draft_(DraftFounding({founding, 1e-4})), catalog_(MergeCatalog({}, founding)) {
+    blobs_[draft_.blobs[0].id()] = draft_.blobs[0];
+  }
 
   void Apply(const pb::Catalog& wanted) {
     catalog_ = MergeCatalog(catalog_, wanted);
@@ -162,10 +164,10 @@ class Lineage {
     NoteOrder(catalog_, *draft_.head.mutable_settings());
   }
 
-  // More than the settings remember.
-  void AdoptMany() {
-    for (int i = 0; i < 20; ++i) Amend();
+  void Adopt(int times) {
+    for (int i = 0; i < times; ++i) Amend();
   }
+  void AdoptMany() { Adopt(20); }  // more than the settings remember
 
   // As 0.6.0 stored it.
   void ForgetDescent() { draft_.head.mutable_settings()->clear_descent(); }
@@ -174,6 +176,9 @@ class Lineage {
     const FakeMachines machines;
     Archive archive(machines.members, nullptr);
     if (!catalog_is_lost) archive.Write({MakeBlob(kCatalogBlob, catalog_.SerializeAsString())});
+    for (const std::string& id : backup.draft_.head.settings().earlier_catalogs()) {
+      if (blobs_.contains(id)) archive.Write({blobs_.at(id)});
+    }
     Draft draft = {.head = backup.draft_.head};
     draft.head.mutable_written()->set_seconds(++now_);
     pb::RestoreReply reply;
@@ -191,12 +196,15 @@ class Lineage {
  private:
   void Amend() {
     catalog_.mutable_applied()->set_seconds(++now_);
-    *draft_.head.mutable_settings() =
-        Changed(draft_.head.settings(), [&](pb::StoredSettings& stored) { SetCatalog(catalog_, stored); });
+    *draft_.head.mutable_settings() = Changed(draft_.head.settings(), [&](pb::StoredSettings& stored) {
+      const pb::Blob blob = SetCatalog(catalog_, stored);
+      blobs_[blob.id()] = blob;
+    });
   }
 
   static inline int64_t now_ = 0;
   pb::Catalog founding_;
+  std::map<std::string, pb::Blob> blobs_;  // of its catalogs
   Draft draft_;
   pb::Catalog catalog_;
 };
@@ -275,6 +283,24 @@ TEST(RecoverSettings, WithNoKnownDescentItKeepsTheSafeSideAndSaysSo) {
     EXPECT_THAT(reply.undeclared(), testing::ElementsAre("s0 calls s1"));
     EXPECT_THAT(cluster.catalog().declared(), testing::IsEmpty());
     EXPECT_THAT(cluster.catalog().never(), testing::SizeIs(2));
+  }
+}
+
+TEST(RecoverSettings, AChangeThatWasUndoneBetweenTwoBackupsWithNoDescentStaysUndone) {
+  const pb::Catalog strict = WithRules("apart", /*declared=*/false);
+  for (const bool undone_after_the_first_restore : {false, true}) {
+    Lineage cluster(strict);
+    cluster.Apply(WithRules("", /*declared=*/true));
+    cluster.ForgetDescent();
+    const Lineage older = cluster;
+    cluster.Apply(undone_after_the_first_restore ? WithRules("", /*declared=*/true, 7001) : strict);
+    cluster.ForgetDescent();
+    const Lineage newer = cluster;
+    cluster.Restore(older, /*catalog_is_lost=*/true);
+    cluster.Adopt(1);
+    if (undone_after_the_first_restore) cluster.Apply(strict);
+    cluster.Restore(newer);
+    EXPECT_TRUE(HaveSameRules(cluster.catalog(), strict)) << undone_after_the_first_restore;
   }
 }
 
