@@ -194,6 +194,21 @@ TEST_F(LongRequestTest, TheSlowReplyToAHeldRequestIsNoTrialButTheNextExchangeIs)
   EXPECT_EQ(path_.instance().trials, trials + 1);
 }
 
+TEST_F(LongRequestTest, AStreamedAnswerIsOneRequestAndIsHeldOnce) {
+  Plan(0, kEven, kMillisecond);
+  path_.Earn(1000000);
+  Frame last = HeldReply();
+  const InstanceState before = path_.instance();
+  SleepFor(kStreamUs);
+  for (int part = 0; part < 10; ++part) {
+    SleepFor(25 * kMillisecond);
+    path_.Send(last = last.Then(kData, 10));
+  }
+  EXPECT_EQ(path_.instance().trials, before.trials);
+  EXPECT_EQ(path_.instance().account.sizes[kPushClass].in_window.seen,
+            before.account.sizes[kPushClass].in_window.seen);
+}
+
 TEST_F(LongRequestTest, RaisingTheSettingForgetsWhatWasCountedUnderTheOldOne) {
   Plan(0, 0);
   path_.Earn(1000);

@@ -471,6 +471,33 @@ TEST_F(HeldCalls, ACallThatServesABatchIsPaidForByAllOfIt) {
   EXPECT_GT(delayed, 0);
 }
 
+TEST_F(HeldCalls, ASwapIsPaidForByTheRequestsThatJoinItsCall) {
+  constexpr int kBatch = 5;
+  plan_.mutable_instances(0)->set_longest_request_ms(1);
+  SetKeen(*calls_.mutable_swap());
+  Load();
+  Serve(0);
+  int delayed = 0;
+  for (int requests = 1 + kBatch; requests < 1500; requests += kBatch) {
+    std::vector<Link> users;
+    const auto ask = [&] {
+      const Link& user = users.emplace_back(Dial(kClient, TestNetwork::kServerV6, Rig::kPort, service_));
+      Pass(user.client, user.server);
+    };
+    ask();
+    const Link link = Dial(kServer, TestNetwork::kClientV4, kStorePort, store_);
+    Pass(link.client, link.server);
+    while (users.size() < kBatch) ask();
+    Pass(link.server, link.client);
+    for (const Link& user : users) Pass(user.server, user.client);
+    delayed += std::ranges::any_of(path_.Events(), [](const Event& event) { return event.marked != 0; })
+                   ? kBatch
+                   : 0;
+    ASSERT_LE(50 * delayed, requests);
+  }
+  EXPECT_GT(delayed, 0);
+}
+
 TEST_F(HeldCalls, NothingIsHeldForAnExemptCallerOrServer) {
   SetKeen(*calls_.mutable_on_replies());
   const auto held_with = [&](const std::function<void()>& change) {

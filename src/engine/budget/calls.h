@@ -110,6 +110,16 @@ RIPPLE_INLINE void CallerPays(struct Account* own, uint32_t open, struct BudgetT
   own->calls_rested_at = now.steady + kHoldLimitUs + (uint64_t)kRestInRequests * longest_request_us;
 }
 
+// For requests that have come since. Returns whether they may be delayed, and if so charges for them.
+RIPPLE_INLINE bool CallerPaysForMore(struct Account* own, uint32_t requests, struct BudgetTime now,
+                                     uint32_t ppm, bool in_any_case) {
+  int32_t no_client = 0;
+  const struct Load cost = CostOfHeldCall(own, requests);
+  if (!in_any_case && !AccountCovers(own, now, ppm, cost)) return false;
+  AccountCharge(own, &no_client, cost);
+  return true;
+}
+
 // For messages that come behind such a hold. Returns whether they may wait, and if so charges for them.
 RIPPLE_INLINE bool CallerPaysToWait(struct Account* own, struct BudgetTime now, uint32_t ppm,
                                     uint32_t messages) {

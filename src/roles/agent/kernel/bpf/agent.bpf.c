@@ -117,6 +117,8 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   if (chosen && !MayMeetJumbo(skb, visit)) TryHold(skb, visit, flow);
   if (counted && visit->waits && visit->covered && visit->cost.messages != 0)
     visit->covered = AskCaller(visit, flow, kPaysToWait);
+  if (flow->swaps && flow->caller != 0 && StartsMessage(visit) && !FollowJoiners(visit, flow))
+    flow->owed_us = 0;
   if (flow->owed_us != 0 && StartsMessage(visit) && !visit->on_answer) HoldOwedAnswer(skb, visit, flow);
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
   if (record_messages && StartsMessage(visit)) ReportMessage(visit, flow);

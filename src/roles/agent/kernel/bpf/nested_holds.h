@@ -22,7 +22,9 @@ struct Nest {
   uint64_t new_callee_until_us;
   uint64_t suspect_held_us;
   struct OpenRequests open[kOpenPeriods];
-  struct Serving serving;  // counted only on a host that holds calls
+  struct Serving serving;  // counted only on a host that holds calls, like the next two
+  uint16_t arrivals;       // of requests, modulo its range
+  uint16_t joiners;        // the most that have lately come during one call; see callers.h
 };
 
 // Instances that share an entry are only held less.
@@ -69,6 +71,8 @@ __noinline int MayShareHold(const struct Visit* visit, const struct Flow* flow) 
   const struct Nest* nest = NestOf(flow->instance);
   if (!nest) return true;
   const uint64_t asked_us = visit->from_client ? visit->now_us : flow->requests.last_us;
+  // A request that comes during a swap on a call may wait for that call.
+  if (flow->serves && visit->from_client && nest->suspect_held_us > visit->now_us) return true;
   if (!visit->from_client && asked_us != 0 && !visit->in_stream && nest->suspect_held_us > asked_us)
     return true;
   return IsSuspect(visit, flow, nest) && HasOpenRequest(visit, nest, asked_us);
@@ -98,6 +102,7 @@ __noinline int CountAsOpen(const struct Visit* visit, struct Flow* flow) {
   if (flow->ticket_from == 0) {
     flow->ticket = ReopenRequest(&nest->serving, visit->now_us, flow->ticket.round);
     flow->ticket_from = from;
+    ++nest->arrivals;
   }
   bpf_spin_unlock(&nest->lock);
   return 0;
@@ -110,6 +115,7 @@ __noinline int NoteNestedHold(const struct Visit* visit, struct Flow* flow) {
   if (!nest) return 0;
   if (!flow->serves) {
     nest->suspect_held_us = visit->now_us + (visit->swap ? kLongestOwedUs : 0);
+    if (visit->swap && flow->caller != 0) flow->paid_joiners = nest->joiners + 1;
     bpf_spin_lock(&nest->lock);
     ExposeAll(&nest->serving);
     bpf_spin_unlock(&nest->lock);

@@ -64,7 +64,8 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
     stream->turn_us = visit->now_us;
   } else if (visit->udp || visit->silence_us >= least_silence) {
     visit->payload = kPayloadAfterSilence;
-    visit->in_stream = Since(visit, stream->turn_us) >= kStreamUs;
+    const bool may_answer = !visit->from_client && (other->last_us != 0 || flow->start_ns == 0);
+    visit->in_stream = Since(visit, stream->turn_us) >= (may_answer ? kLongestAnswerUs : kStreamUs);
   } else {
     visit->payload = kPayloadGoesOn;
   }

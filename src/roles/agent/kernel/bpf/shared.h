@@ -43,6 +43,8 @@ enum {
   kFlowControlBytes = 64,
   // Messages that go one way for this long are requests, or pushes, in their own right.
   kStreamUs = 5000000,
+  // A server that has been asked may be streaming its answer, so it gets this long.
+  kLongestAnswerUs = 600000000,
 
   // Only a datagram that follows this much silence is surely no reply. A connection tracker starts a new flow
   // too.
@@ -271,10 +273,12 @@ struct Flow {
   uint32_t goodbye_us;   // see swaps.h
   uint32_t held_period;  // see nested_holds.h; 0 unless a held request is unanswered
   struct Round round;
-  struct Ticket ticket;  // of its open request, as in calls.h
-  uint16_t ticket_from;  // one more than the number of the Nest that gave that, or 0 if it has none
-  uint16_t owed_us;      // the hold that a swap has put off until the answer
-  uint8_t lane;          // of its latest hold
+  struct Ticket ticket;   // of its open request, as in calls.h
+  uint16_t ticket_from;   // one more than the number of the Nest that gave that, or 0 if it has none
+  uint16_t arrivals;      // of a call: its caller's Nest::arrivals as it left
+  uint16_t paid_joiners;  // of a call that a swap delays: one more than its caller has paid for. Else 0
+  uint16_t owed_us;       // the hold that a swap has put off until the answer
+  uint8_t lane;           // of its latest hold
   uint8_t spared;
   uint8_t client_kind;    // see new_clients.h, like the next
   uint8_t greeting;       // 0 unless its client must be known for a while

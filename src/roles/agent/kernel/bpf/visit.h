@@ -32,7 +32,7 @@ struct Visit {
   // What the sensor made of it.
   uint8_t payload;
   bool first;       // of the payloads that were seen in its direction
-  bool in_stream;   // its direction has had no turn for kStreamUs
+  bool in_stream;   // its direction has had no turn for kStreamUs, or for kLongestAnswerUs
   bool extra_turn;  // as in Event, like the next four
   bool ends_round;
   bool swap;
