@@ -12,4 +12,7 @@ The logs of those four failures were not kept, so that they had this cause is an
 **A second cause.** With made stalls, `HoldsDrawNoRetransmissionFromClientsThatWaitForACpu` failed on one resend. A stall of 4.4 ms had stretched that reply's hold to 6.1 ms, which is past TCP's probe for a lost tail.
 The audit accepted the overrun, since its own probe saw the stall, but not the resend that it drew. It now judges a resend beside a hold by `IsByStall`, as the traffic tests do. One that no measured stall explains still fails.
 
+**Two tests with no holds.** With stalls of 30%, six of the first eight `WitnessesTest` cases were under a floor or drew too few links, and the scene of waiting servers was known to leave [a plain cache in doubt](a-starved-server-seems-to-lead.md). Doubt is the product's right answer there.
+Those demands now lapse, with the evidence printed, if over 5% of a probe's timers were late. No false release and no wrongly kept rule is excused. [A consumer's misplaced calls](a-stalled-consumer-takes-a-callee-for-its-queue.md) are.
+
 **Tests.** `TimeToHoldTest` and `SummaryTest`, in `tests/run/verdicts_test.py`.

@@ -35,12 +35,16 @@ class WitnessesTest(unittest.TestCase):
             for callee in callees.split():
                 self.expect_share(scores[name].share(callee, RELEASED), share, (name, callee))
         for name in false_cells:
-            self.assertGreater(scores[name].share("B", LINKED), 0.1, f"{name} would fool no link")
+            if scores[name].share("B", LINKED) <= 0.1:
+                self.stalls.blame_or_fail(f"links that {name} would fool")
         for name, score in scores.items():
             # A wrong witness may come by chance. A rule that is fooled gives dozens.
             self.assertLessEqual(score.false_releases(), 2, name)
-            # Until a consumer has idled for a while, a callee may be taken for its queue.
-            self.assertLessEqual(score.misplaced, 4 if runtime == "consumer" else 2, name)
+            if runtime != "consumer":
+                self.assertLessEqual(score.misplaced, 2, name)
+            elif score.misplaced > 4:
+                # Until a consumer has idled for a while, a callee may be taken for its queue.
+                self.stalls.blame_or_fail(f"a consumer that idles, with {score.misplaced} calls misplaced")
         return scores
 
     def test_python_threads(self) -> None:
