@@ -89,6 +89,24 @@ std::string WhyFormer(const Catalog& catalog, ServiceId service) {
                      names.size() > named ? fmt::format(" and {} more", names.size() - named) : "");
 }
 
+ServiceId SuccessorOf(const Catalog& catalog, const std::string& retired) {
+  const auto entry = std::ranges::find(catalog.data().services(), retired, &pb::Catalog::Service::name);
+  if (entry == catalog.data().services().end() || !entry->retired()) return kNoService;
+  std::vector<pb::Catalog::Listener> listeners(entry->listeners().begin(), entry->listeners().end());
+  if (entry->port() != 0) listeners.emplace_back().set_port(entry->port());
+  for (const std::string& name : entry->hosts()) {
+    const HostId host = catalog.FindHost(name);
+    for (const pb::Catalog::Listener& listener : listeners) {
+      if (host == kNoHost || (!listener.host().empty() && listener.host() != name)) continue;
+      const Destination socket = {
+          Address::Parse(listener.address()).value_or(catalog.OwnAddresses(host).front()),
+          static_cast<uint16_t>(listener.port()), listener.protocol() == pb::Catalog::Listener::UDP};
+      if (const ServiceId user = catalog.FindService(host, socket); user != kNoService) return user;
+    }
+  }
+  return kNoService;
+}
+
 ServiceId PresentNameOf(const Catalog& catalog, ServiceId service, HostId host) {
   if (service == kNoService || !catalog.service(service).leased() ||
       std::ranges::count(catalog.ServicesOn(host), service) > 0)

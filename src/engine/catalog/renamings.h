@@ -39,6 +39,10 @@ bool IsGone(const Catalog& catalog, ServiceId service);
 // The error for a former name, which names its heirs. Empty for any other name.
 std::string WhyFormer(const Catalog& catalog, ServiceId service);
 
+// The operator's file renames a service by retiring it, so no heir is recorded. This is a service that now
+// has one of the sockets of the retired one of that name, or kNoService.
+ServiceId SuccessorOf(const Catalog& catalog, const std::string& retired);
+
 // The one heir of the service's instances on the host. Any other service comes back as it is.
 ServiceId PresentNameOf(const Catalog& catalog, ServiceId service, HostId host);
 // The one heir of a service that is replaced. Any other comes back as it is.

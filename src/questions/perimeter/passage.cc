@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "engine/catalog/ambiguous_prefix.h"
+#include "engine/catalog/renamings.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/printable.h"
 #include "questions/query/names.h"
@@ -54,12 +55,21 @@ bool IsRetired(const query::Graph& graph, const std::string& client, const std::
   return host_retired || (type == "service" && graph.IsRetired(name)) || graph.IsRetired(server);
 }
 
+// To pass over such a line would cut a client of the service under its new name, or admit one that is denied.
+void RefuseOldName(const query::Graph& graph, const std::string& name) {
+  graph.RefuseFormer(name);
+  const ServiceId successor = graph.IsRetired(name) ? SuccessorOf(graph.catalog(), name) : kNoService;
+  if (successor == kNoService) return;
+  throw Error("{:?} is retired, and {:?} now has its port; use that name, or delete the line", name,
+              graph.name(successor));
+}
+
 // Nothing if it names something retired.
 std::optional<Passage> ReadPassage(const query::Graph& graph, const std::string& line) {
   const std::pair<std::string, std::string> ends = absl::StrSplit(line, absl::MaxSplits(kArrow, 1));
   if (ends.second.empty()) throw Error("it must look like \"service orders -> ledger\"");
-  graph.RefuseFormer(ends.second);
-  if (const auto [type, name] = SplitClient(ends.first); type == "service") graph.RefuseFormer(name);
+  RefuseOldName(graph, ends.second);
+  if (const auto [type, name] = SplitClient(ends.first); type == "service") RefuseOldName(graph, name);
   if (IsRetired(graph, ends.first, ends.second)) return std::nullopt;
   Passage passage = {.server = ParseServer(ends.second)};
   ReadClient(graph, ends.first, passage);

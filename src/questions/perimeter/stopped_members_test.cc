@@ -216,6 +216,16 @@ TEST_F(RenamedMember, ACallThatIsDeclaredByItsOldNameIsAdmitted) {
                   ->second.clients.services.contains(graph_.Find("t")));
 }
 
+TEST_F(PerimeterTest, AReviewedLineIsNotPassedOverOnceTheFileHasRenamedItsService) {
+  Merge(
+      R"(catalog { hosts { name: "one" addresses: "10.0.9.1" } services { name: "new" hosts: "one" port: 70 }
+                     services { name: "old" hosts: "one" port: 70 retired: true } })");
+  for (const char* line : {"deny address 192.0.2.1 -> old", "service old -> ledger"}) {
+    EXPECT_THAT([&] { Perimeter(graph_, {.services = {"new"}, .reviewed = {line}}); },
+                testing::ThrowsMessage<Error>(HasSubstr(R"("new" now has its port)")));
+  }
+}
+
 TEST_F(StoppedMember, NoRulesAreWrittenThatGuardNothing) {
   const std::string hosts =
       R"(hosts { name: "one" addresses: "10.0.9.1" } hosts { name: "two" addresses: "10.0.9.2" })";
