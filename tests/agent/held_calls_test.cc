@@ -485,10 +485,13 @@ TEST_F(HeldCalls, ASwapIsPaidForByTheRequestsThatJoinItsCall) {
       Pass(user.client, user.server);
     };
     ask();
-    const Link link = Dial(kServer, TestNetwork::kClientV4, kStorePort, store_);
-    Pass(link.client, link.server);
+    std::array<Link, kBatch> calls;  // so many that the store's budget is no limit
+    for (Link& call : calls) {
+      call = Dial(kServer, TestNetwork::kClientV4, kStorePort, store_);
+      Pass(call.client, call.server);
+    }
     while (users.size() < kBatch) ask();
-    Pass(link.server, link.client);
+    for (const Link& call : calls) Pass(call.server, call.client);
     for (const Link& user : users) Pass(user.server, user.client);
     delayed += std::ranges::any_of(path_.Events(), [](const Event& event) { return event.marked != 0; })
                    ? kBatch
