@@ -1,5 +1,6 @@
 #include "roles/agent/threads/linker.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -647,20 +648,34 @@ TEST_F(LinkerTest, BothEndsOfAUnixSocketUseOneName) {
   EXPECT_EQ(call.witness, kReleased);
 }
 
-TEST_F(LinkerTest, ALoopConsumesFromTheServerThatItWaitsForLonger) {
-  constexpr uint64_t kQueue = 20;
-  for (int message = 0; message < 6; ++message) {
-    rows_.clear();
-    linker_.Take(INT64_MAX);
-    Send(kMain, kB);
-    Sleep(kMain, kSleepsOnOneFile, kDeep);
-    Pass(20);
-    Receive(kMain, kB);
-    Send(kMain, kQueue);
-    Sleep(kMain, kSleepsOnOneFile, kPool);
-    Pass(50);
-    Receive(kMain, kQueue);
+class ConsumerTest : public LinkerTest {
+ protected:
+  static constexpr uint64_t kQueue = 20;
+
+  // Each message needs a call of 20 ms. Only the last one's rows are kept.
+  void Consume(double idle_ms) {
+    for (int message = 0; message < 6; ++message) {
+      rows_.clear();
+      linker_.Take(INT64_MAX);
+      Send(kMain, kB);
+      Sleep(kMain, kSleepsOnOneFile, kDeep);
+      Pass(20);
+      Receive(kMain, kB);
+      Send(kMain, kQueue);
+      Sleep(kMain, kSleepsOnOneFile, kPool);
+      Pass(idle_ms);
+      Receive(kMain, kQueue);
+    }
   }
+};
+
+TEST_F(ConsumerTest, KnownIssueOneThatIsBehindTakesItsCalleeForItsQueue) {
+  Consume(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Rows().contains(kQueue)), "kQueue");
+}
+
+TEST_F(ConsumerTest, ALoopConsumesFromTheServerThatItWaitsForLonger) {
+  Consume(50);
   ASSERT_EQ(Rows().size(), 1);
   EXPECT_EQ(Rows().at(kB).request, Carrier::kDelivery);
   EXPECT_EQ(Rows().at(kB).answer, kQueue);
