@@ -156,7 +156,8 @@ TEST_F(Renamed, AnInstanceThatNeverSharedAnExemptionGetsNone) {
 }
 
 TEST_F(Renamed, ALimitThatWasInheritedOnARetiredHostOutlastsTheNextName) {
-  Choose("db", 100);
+  Apply(R"(adopt { unit: "db" name: "ledger" })");
+  Choose("ledger", 100);
   Apply(kAllow + R"(adopt { unit: "db" name: "books" })");
   says_["b"] += Unit("db", 5432);
   Retire("a");
@@ -240,7 +241,7 @@ class Estate : public Adopting, public testing::WithParamInterface<int> {
         programs_.push_back({.host = host, .port = port, .ruled = AnyName()});
     }
   }
-  std::string AnyName() { return fmt::format("s{}", random_() % 6); }
+  std::string AnyName() { return fmt::format("s{}", random_() % 4); }
 
   void Order() {
     std::string file;
@@ -272,10 +273,13 @@ class Estate : public Adopting, public testing::WithParamInterface<int> {
 
   void Act() {
     Program& one = programs_[random_() % programs_.size()];
-    switch (random_() % 12) {
+    switch (random_() % 13) {
       case 0:
       case 1:
-        one.ruled = AnyName();  // a split or a merger
+        one.ruled = AnyName();  // a merger
+        return Order();
+      case 10:
+        one.ruled = fmt::format("new{}", random_());  // a split
         return Order();
       case 2:
         for (const std::string from = one.ruled, to = AnyName(); Program & other : programs_)
@@ -285,10 +289,10 @@ class Estate : public Adopting, public testing::WithParamInterface<int> {
         one.allowed = !one.allowed;
         return Order();
       case 4:
-        one.exempt |= random_() % 4 == 0;
+        one.exempt |= std::ranges::count(programs_, true, &Program::exempt) < 2;
         return Order();
       case 5:
-        if (IsSeen(one)) Choose(one.name, random_() % 3 != 0);
+        if (IsSeen(one)) Choose(one.name, random_() % 2 == 0);
         return;
       case 6:
         one.runs = !one.runs;
