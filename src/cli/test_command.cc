@@ -1,4 +1,6 @@
 // `ripplemap test`: gives one pair first call on the budgets, and follows its test to a verdict.
+#include <google/protobuf/util/time_util.h>
+
 #include <cstdio>
 
 #include "cli/cluster_option.h"
@@ -8,13 +10,14 @@
 #include "plumbing/base/printable.h"
 #include "questions/client/control_client.h"
 #include "questions/query/pair_state.h"
+#include "questions/query/pair_words.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr Micros kPoll = 2 * kSecond;
 // Asking makes the agents follow the pair's threads afresh, so an obstacle counts only once it has outlasted
-// that.
+// that. It also outlasts a host's first rest.
 constexpr Micros kSecondLook = 45 * kSecond;
 // States come from the newest map, which may be this much older than a `resume` or a new budget.
 constexpr Micros kOldestMap = 15 * kSecond;
@@ -28,6 +31,16 @@ struct TestOptions : QuestionOptions {
   pb::PairState State() const { return Ask<pb::Why>("why", {{"from", from}, {"to", to}}).state(); }
 };
 
+bool IsVerdict(const pb::PairState& state) {
+  return state.state() == query::kProved || state.state() == query::kNoWait;
+}
+
+// A verdict from before the operator asked is no result of this test.
+pb::PairState Since(Micros asked, const pb::PairState& state) {
+  const bool is_earlier = google::protobuf::util::TimeUtil::TimestampToMicroseconds(state.as_of()) < asked;
+  return IsVerdict(state) && is_earlier ? query::AwaitingRetest(state) : state;
+}
+
 // No amount of testing changes these.
 bool IsFinal(const pb::PairState& state, Micros passed) {
   if (state.state() != query::kBlocked) return state.state() != query::kTesting;
@@ -36,14 +49,15 @@ bool IsFinal(const pb::PairState& state, Micros passed) {
                                                                         : NeedsOperator(obstacle);
 }
 
-// More requests end these, and the operator may be sending them.
+// More requests end these, and the operator may be sending them. The last gives way to `no-wait`.
 bool NeedsTraffic(const pb::PairState& state) {
   const Obstacle obstacle = ObstacleNamed(state.obstacle());
   return obstacle == Obstacle::kRare || obstacle == Obstacle::kOtherRequests ||
-         obstacle == Obstacle::kQuietCallee;
+         obstacle == Obstacle::kQuietCallee || obstacle == Obstacle::kAnsweredFirst;
 }
 
-void AskFirst(const TestOptions& options) {
+// Returns when it asked, by the controller's clock.
+Micros AskFirst(const TestOptions& options) {
   pb::SettingsChange change;
   change.mutable_test()->set_from(options.from);
   change.mutable_test()->set_to(options.to);
@@ -51,24 +65,27 @@ void AskFirst(const TestOptions& options) {
   const auto is_ours = [&](const pb::AskedTest& test) {
     return test.from() == options.from && test.to() == options.to;
   };
-  if (std::ranges::none_of(settings.policy().asked(), is_ours))
+  const auto ours = std::ranges::find_if(settings.policy().asked(), is_ours);
+  if (ours == settings.policy().asked().end())
     throw Error("the controller ignored the request: upgrade the controllers first");
-  if (!settings.policy().paused()) return;
+  if (!settings.policy().paused()) return ours->until_us() - kLifeOfAskedTest;
   fmt::print(stderr, "Experiments are paused, so the test can't begin. Run `ripplemap resume`.\n");
   throw CLI::RuntimeError(kUnsettled);
 }
 
-pb::PairState Follow(const TestOptions& options, pb::PairState state) {
+pb::PairState Follow(const TestOptions& options, Micros asked, pb::PairState state) {
   const Micros began = SystemClock().Steady();
+  Micros unblocked = 0;  // when it last was
   std::string shown;
   for (Micros passed = 0; !IsFinal(state, passed) && passed < kLifeOfAskedTest;
        passed = SystemClock().Steady() - began) {
-    if (state.state() == query::kBlocked && passed > (NeedsTraffic(state) ? 3 : 1) * kSecondLook) break;
+    if (state.state() != query::kBlocked) unblocked = passed;
+    if (passed - unblocked > (NeedsTraffic(state) ? 3 : 1) * kSecondLook) break;
     if (std::exchange(shown, state.summary()) != state.summary())
       fmt::print(stderr, "{:4} s  {}\n", passed / kSecond, Printable(shown));
     SleepFor(kPoll);
     try {
-      state = options.State();
+      state = Since(asked, options.State());
     } catch (const Unavailable& error) {
       shown.clear();
       fmt::print(stderr, "No controller answers, so it asks again: {}\n", error.what());
@@ -81,9 +98,10 @@ void Test(const TestOptions& options) {
   pb::PairState state = options.State();
   if (state.state().empty())
     throw Error("the controller knows no pair's state: upgrade the controllers first");
-  if (!IsFinal(state, 0)) {
-    AskFirst(options);
-    if (!options.no_wait) state = Follow(options, state);
+  if (IsVerdict(state) || !IsFinal(state, 0)) {
+    const Micros asked = AskFirst(options);
+    state = Since(asked, state);
+    if (!options.no_wait) state = Follow(options, asked, state);
   }
   options.Print(state);
   if (!options.no_wait && (state.state() == query::kTesting || state.state() == query::kBlocked))
@@ -97,7 +115,8 @@ void AddTestCommand(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("test", "Test now whether one service waits for another, within the usual budgets");
   command->footer(
-      "The pair comes first for 10 minutes. The exit code is 3 if it is blocked, or still being tested.");
+      "The pair comes first for 10 minutes, and an earlier result doesn't count. The exit code is 3 if it is "
+      "blocked, or still being tested.");
   command->add_option("from", options->from, "The service that may wait")->required();
   command->add_option("to", options->to, "The one that it may wait for")->required();
   command->add_flag("--no-wait", options->no_wait, "Only begin the test; `why` shows how far it has come");

@@ -252,8 +252,10 @@ TEST(Depends, FollowsAChangingGainAndGoesByARecordedTest) {
   EXPECT_GT(halved->last_confirmed().seconds(), halved->first_confirmed().seconds() + 12 * 3600);
 
   EXPECT_EQ(Find(outcome, "front depends audit"), nullptr);
-  ASSERT_EQ(outcome.map.removed_size(), 1);
-  const pb::TestRecord& test = outcome.tests.at(outcome.map.removed(0).experiment());
+  ASSERT_EQ(outcome.map.removed_size(), 2);
+  const pb::Removal& wait = outcome.map.removed(0);
+  EXPECT_EQ(wait.kind() + " " + wait.to() + " " + wait.grounds(), "waits audit unawaited");
+  const pb::TestRecord& test = outcome.tests.at(outcome.map.removed(1).experiment());
   EXPECT_EQ(test.to(), "audit");
   EXPECT_EQ(test.outcome(), "removed");
   EXPECT_EQ(test.grounds(), "unawaited");

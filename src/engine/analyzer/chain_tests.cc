@@ -10,6 +10,7 @@
 #include <set>
 #include <tuple>
 
+#include "engine/analyzer/request_gaps.h"
 #include "engine/core/equal_range.h"
 #include "engine/core/market.h"
 #include "engine/depends/way.h"
@@ -100,7 +101,7 @@ class ChainTests::Climb {
     (has_trial ? relayed.tried : relayed.plain).push_back(std::move(way));
   }
 
-  void CountCalls(const std::map<LinkedCalls::Pair, LinkedCalls::Link>& links) {
+  void CountCalls(const std::map<LinkedCalls::Pair, LinkedCalls::Link>& links, const HostSpan& span) {
     for (const auto& [pair, link] : links) {
       // No row has named a caller yet if the links lead nowhere.
       for (const ServiceId caller : link.callers.empty() ? std::vector{pair.first} : link.callers) {
@@ -109,7 +110,10 @@ class ChainTests::Climb {
         counts.set_calls(link.calls);
         if (link.last_seen - link.first_seen >= kSpansToLearn) CountObstacles(link, counts);
         // One service's share of a process's calls is unknown.
-        if (link.callers.size() == 1) counts.set_ignored(link.ignored);
+        if (link.callers.size() != 1) continue;
+        counts.set_ignored(link.ignored);
+        if (!link.habit.IsLinked() && (link.ignored > 0 || link.untold_ignored >= 1))
+          *counts.mutable_waits() = CountOwnWaits(span, pair.first, pair.second);
       }
     }
   }
@@ -205,7 +209,7 @@ void ChainTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, c
   for (size_t i = 0; i < now.steps.size(); ++i) {
     if (now.steps[i].caller != now.steps[i].callee) climb.Pass({}, i, now);
   }
-  climb.CountCalls(calls_.links());
+  climb.CountCalls(calls_.links(), span);
 
   absl::flat_hash_set<std::string> seen;  // a relay that comes twice counts once
   for (const pb::Relay& relay : briefing.relays()) {

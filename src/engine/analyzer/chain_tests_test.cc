@@ -85,7 +85,6 @@ class Chains : public testing::Test {
                                  .turn = request.turn});
       served.replies.push_back(message);
       if (request.continued) served.replies.emplace_back(message).name = ++last_name_;
-      std::ranges::stable_sort(served.replies, {}, &Message::at);
     }
     for (const Call& call : request.calls) {
       const uint32_t reply = call.reply != 0 ? call.reply : ++last_name_;
@@ -134,6 +133,10 @@ class Chains : public testing::Test {
       }
       for (now_ = 0; now_ < kWholeSpan; now_ += 50 * kMillisecond) script();
       for (const HostId host : {kApp, kData}) {
+        for (Channel& channel : spans_[host].channels) {
+          for (auto* messages : {&channel.requests, &channel.replies})
+            std::ranges::stable_sort(*messages, {}, &Message::at);
+        }
         pb::HostReport report;
         report.set_span(span_);
         hosts_[host].Analyze(catalog_, briefings_[host], spans_[host], report, sparing_);
@@ -538,6 +541,7 @@ TEST_F(Chains, NotIfTheNextRequestOnItsConnectionWaits) {
 TEST_F(Chains, AnyNextRequestCountsWhereEachHasAConnectionOfItsOwn) {
   Run([&] { ServeAndForget(8300, 1, TurnKind::kOpening); }, 3);
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+  steps_.clear();  // which would remember for hours that half of the requests waited
   Run([&] { ServeAndForget(1300, 1, TurnKind::kOpening); }, 3);
   EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore, .ignored = true}));
 }
@@ -582,6 +586,93 @@ TEST_F(Chains, NorIfThatCallPassesForAnEarlierRequests) {
     for (const uint16_t port : {2, 3, 4, 5}) Serve({.answered = 31'000, .came = 16'000, .connection = port});
   });
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+// front forgets a call for each request. Other requests have no calls, and take some time.
+class Forgetful : public Chains {
+ protected:
+  // Returns when the reply comes.
+  Offset Forget(size_t calls = 1) {
+    const Offset came = Between(0, 25'000);
+    const Offset replied = came + Between(15'000, 20'000);
+    std::vector<Call> forgotten;
+    while (forgotten.size() < calls) {
+      const auto later = static_cast<Offset>(forgotten.size());
+      forgotten.push_back({.called = came + 200 + later, .replied = replied + later});
+    }
+    Serve({.answered = came + 100, .calls = forgotten, .came = came});
+    Serve({.answered = came + 1100, .came = came + 1000});
+    return replied;
+  }
+  bool IsIgnoredAfter(const std::function<void()>& script, int spans = 60) {
+    Run(script, spans);
+    return steps_[kFront].Traces() == std::vector{Steps::Trace{.origin = kStore, .ignored = true}};
+  }
+  void Sleep() {
+    const Offset came = Between(0, 45'000);
+    Serve({.answered = came + 4000, .came = came, .connection = 1});
+  }
+};
+
+TEST_F(Forgetful, RequestsThatOnlySleepThroughTheCallsLeaveThemIgnored) {
+  EXPECT_TRUE(IsIgnoredAfter([&] {
+    Forget();
+    Sleep();
+  }));
+}
+
+TEST_F(Forgetful, NotRequestsOnOtherConnectionsThatEndWithTheReplies) {
+  EXPECT_FALSE(IsIgnoredAfter([&] {
+    const Offset replied = Forget();
+    Serve({.answered = replied + 300, .came = replied - 10'000, .connection = 1});
+  }));
+}
+
+TEST_F(Forgetful, NorIfTheyWorkForLongAfterThat) {
+  EXPECT_FALSE(IsIgnoredAfter([&] {
+    const Offset replied = Forget();
+    Serve({.answered = replied + 4000, .came = replied - 1000, .connection = 1});
+  }));
+}
+
+TEST_F(Forgetful, NorThreeInAHundredAmongThoseThatSleep) {
+  EXPECT_FALSE(IsIgnoredAfter([&] {
+    const Offset replied = Forget();
+    Sleep();
+    if (Happens(0.09)) Serve({.answered = replied + 300, .came = replied - 10'000, .connection = 2});
+  }));
+}
+
+TEST_F(Forgetful, NorRequestsThatEndWithACallback) {
+  EXPECT_FALSE(IsIgnoredAfter([&] {
+    const Offset callback = Forget() - 10'000;
+    Serve({.answered = callback + 100, .came = callback - 2500, .connection = 1});
+    Serve({.answered = callback + 150, .client = kData, .came = callback});
+  }));
+}
+
+TEST_F(Forgetful, FiftyForgottenCallsHideNoneThatARequestHasInTime) {
+  EXPECT_FALSE(IsIgnoredAfter(
+      [&] {
+        Forget(50);
+        Serve({.answered = 1500, .calls = {{.witness = kUnknown}}, .connection = 1});
+      },
+      10));
+}
+
+TEST_F(Forgetful, NorOneOfARequestThatOutlastsTheRecords) {
+  EXPECT_FALSE(IsIgnoredAfter([&] {
+    Forget(10);
+    if (Happens(0.2)) Serve({.answered = 7 * kSecond, .calls = {{.witness = kUnknown}}, .connection = 1});
+  }));
+}
+
+TEST_F(Forgetful, OneAwaitedCallIsRememberedThroughMany) {
+  int turn = 0;
+  EXPECT_FALSE(IsIgnoredAfter([&] {
+    Forget(10);
+    if (++turn % 600 == 0 && turn < 6000) Serve({.answered = 1200, .calls = {Call()}, .connection = 1});
+  }));
 }
 
 TEST_F(Chains, ACallIsIgnoredOnlyIfAllOfTheAnswerLeavesFirst) {

@@ -174,6 +174,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     *report.mutable_summary() = state.traffic.Take();
     report.mutable_summary()->set_tick_us(state.tick.us());
     report.mutable_summary()->set_ignores_interfaces(agents.ignores_interfaces());
+    report.mutable_summary()->set_dedicated(catalog.host(span.host).dedicated());
     state.sightings.NoteTold(report.summary(), span.span);
   } else if (pb::HostSummary news = state.sightings.FindNew(span); news.ByteSizeLong() > 0) {
     *report.mutable_sightings() = std::move(news);

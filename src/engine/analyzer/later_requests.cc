@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
-#include "engine/depends/exchanges.h"
-
 namespace ripplemap {
 namespace {
 
 // A request that comes this soon before a reply has had no time to go on.
 constexpr Offset kTimeToGoOnUs = 2000;
 constexpr size_t kMostSearched = 256;  // messages
-// With more calls that have no row, too few are ignored anyway.
-constexpr size_t kMostRowless = 64;
 
 bool ShareConnection(const Message& one, const Message& other) {
   return one.peer == other.peer && one.connection == other.connection;
@@ -54,29 +50,6 @@ void CountLaterRequest(const Channel& served, const Message& answer, const CallT
   } else if (next->at + kTimeToGoOnUs < row.replied) {
     ++counts.stalled;
   }
-}
-
-float CountRequestsBehind(const Channel& called, const absl::flat_hash_set<uint32_t>& rows, Offset until,
-                          const HostSpan& span) {
-  std::vector<Exchange> calls = ExchangesOf(called, 1);
-  std::erase_if(calls, [&](const Exchange& call) {
-    if (call.end >= static_cast<float>(until)) return true;
-    const uint32_t reply = called.replies[call.reply].name;
-    return reply == kNameOfGoodbye || rows.contains(reply);
-  });
-  calls.resize(std::min(calls.size(), kMostRowless));
-  float behind = 0;
-  for (const Channel& served : span.channels) {
-    if (calls.empty() || !served.inbound || served.owner != called.owner) continue;
-    for (const Exchange& request : ExchangesOf(served, 1)) {
-      if (request.reply == Exchange::kNoReply || served.replies[request.reply].name == kNameOfGoodbye)
-        continue;
-      behind += static_cast<float>(std::ranges::count_if(calls, [&](const Exchange& call) {
-        return request.start <= call.start && call.end <= request.end;
-      }));
-    }
-  }
-  return behind;
 }
 
 }  // namespace ripplemap

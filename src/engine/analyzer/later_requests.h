@@ -4,7 +4,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "engine/depends/habits.h"
 #include "engine/span/host_span.h"
@@ -20,10 +19,5 @@ bool KeepsConnections(const Channel& served);
 // Counts the next request after `answer`, if it came before the reply of `row`.
 void CountLaterRequest(const Channel& served, const Message& answer, const CallTrace& row,
                        bool on_same_connection, const FirstCalls& first_calls, LinkCounts& counts);
-
-// A call that belongs to no request can still hold many, as a group commit does. For each of the calls whose
-// reply came before `until` and is not among `rows`, this counts the requests that were open all through it.
-float CountRequestsBehind(const Channel& called, const absl::flat_hash_set<uint32_t>& rows, Offset until,
-                          const HostSpan& span);
 
 }  // namespace ripplemap

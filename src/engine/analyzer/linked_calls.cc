@@ -92,7 +92,6 @@ class LinkedCalls::Join {
       AddAfterServers(requests, i, Way::kMostSteps);
     }
     for (const LinkedCall& call : judged_) Learn(call);
-    CountRowless();
     for (const auto& [pair, counts] : counts_) {
       Link& link = host_.links_.at(pair);
       link.habit.Add(counts);
@@ -258,25 +257,6 @@ class LinkedCalls::Join {
     if (answer.channel == nullptr) return;
     link.keeps_connections |= keeping_.contains(answer.channel);
     CountLaterRequest(*answer.channel, *answer.message, row, link.keeps_connections, first_calls_, counts);
-  }
-
-  // It takes a pass over the messages, so it is only for calls that may pass for ignored.
-  void CountRowless() {
-    absl::flat_hash_set<uint32_t> rows;
-    for (const Channel& channel : span_.channels) {
-      if (channel.inbound || !IsFollowed(channel.owner)) continue;
-      const Pair pair = {ProcessOf(channel.owner), channel.service};
-      const Link& link = host_.links_.at(pair);
-      if (link.habit.IsLinked() || (link.untold_ignored < 1 && !link.habit.IsIgnored())) continue;
-      if (rows.empty()) {
-        // A timer's call can pass for the afterwork of the request that happened to come before it.
-        for (const CallTrace& row : span_.traces) {
-          if (row.witness != Witness::kUnknown || row.replied <= row.answered) rows.insert(row.reply);
-        }
-      }
-      counts_[pair].in_time +=
-          CountRequestsBehind(channel, rows, span_.owners[channel.owner].followed_until, span_);
-    }
   }
 
   void AddRequest(Rows rows) {

@@ -30,6 +30,8 @@ enum class Obstacle : uint8_t {
   kOtherRequests,  // each step is taken, but by no request that takes them all
   kUnfollowed,
   kConsumer,
+  kAnotherWay,    // the replies are ignored, but a callback, a lock or a path in doubt may carry a wait
+  kHoldsStopped,  // the hosts that would make the holds make none
   // Of a step, as the map shows it.
   kUnixLeaf,
   kQuietCallee,
@@ -73,6 +75,8 @@ inline constexpr std::array kObstacleNames = std::to_array<NamedObstacle>({
     {Obstacle::kOtherRequests, "other-requests"},
     {Obstacle::kUnfollowed, "unfollowed"},
     {Obstacle::kConsumer, "consumer"},
+    {Obstacle::kAnotherWay, "another-way"},
+    {Obstacle::kHoldsStopped, "holds-stopped"},
     {Obstacle::kUnixLeaf, "unix-socket"},
     {Obstacle::kQuietCallee, "quiet-callee"},
     {Obstacle::kExemptNeighbour, "exempt-neighbour"},

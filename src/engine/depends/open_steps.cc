@@ -83,10 +83,18 @@ double Steps::Chain::SecondsLeft(const Step& step, double threshold, Micros now,
   return step.MarksLeft(threshold) * (asked ? seconds_for_mark : so_far);
 }
 
-void Steps::Retry(ServiceId origin, double threshold, Micros now) {
+void Steps::Recount(ServiceId origin, Micros asked, Micros now) {
+  const auto found = origins_.find(origin);
+  if (found == origins_.end() || found->second.found >= asked) return;
+  found->second.found = std::max(now, asked);
+  found->second.new_waits = {};
+}
+
+void Steps::Retry(ServiceId origin, Micros asked, double threshold, Micros now) {
   const auto found = origins_.find(origin);
   if (found == origins_.end()) return;
-  found->second.found = now;
+  if (found->second.settled) found->second = {};
+  Recount(origin, asked, now);
   for (auto& [through, chain] : found->second.chains) {
     const bool is_idle = !chain.HasBets() && now - chain.began > kLongestUntried;
     if (chain.IsLost(threshold, now) || is_idle) chain.BeginAgain(now);
@@ -142,6 +150,7 @@ void Steps::AddNeedsOf(ServiceId origin, const Through& through, const Chain& ch
 // Given what the test of the direct calls has met, returns what their rows show to be behind that.
 Obstacle Steps::Origin::Explain(Obstacle met) const {
   if (met == Obstacle::kNone || calls < kFewestToJudge) return met;
+  if (waits.ShowsAnotherWay()) return Obstacle::kAnotherWay;
   if (met == Obstacle::kNoHolds || met == Obstacle::kFewHolds)
     return hindered[static_cast<size_t>(Obstacle::kShortHolds)] >= kFewestToJudge ? Obstacle::kShortHolds
                                                                                   : met;
@@ -197,7 +206,8 @@ std::vector<Steps::Progress> Steps::OpenTests(const Market& market) const {
   for (const auto& [id, origin] : origins_) {
     if (origin.settled) continue;
     std::optional<Progress> best;
-    if (origin.calls >= 1) best = {.origin = id, .obstacle = Obstacle::kRare};
+    if (origin.calls >= 1 || (origin.chains.empty() && market.asked.contains(id)))
+      best = {.origin = id, .obstacle = Obstacle::kRare};
     for (const auto& [through, chain] : origin.chains) {
       if (!through.empty() && chain.prompt < kPromptToOpen && chain.linked < kFewestToJudge) continue;
       const Progress progress = ProgressOf(id, through, chain, market);
@@ -208,6 +218,8 @@ std::vector<Steps::Progress> Steps::OpenTests(const Market& market) const {
     if (best->obstacle == Obstacle::kRare && market.now - origin.found < kLongestUntried)
       best->obstacle = Obstacle::kNone;  // it is too early to tell
     best->asked = market.asked.contains(id);
+    best->since = origin.found;
+    if (origin.new_waits.MostWaiting()) best->most_waiting = origin.waits.MostWaiting();
     tests.push_back(*std::move(best));
   }
   return tests;

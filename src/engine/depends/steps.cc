@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "engine/catalog/asked_tests.h"
 #include "engine/span/claim_key.h"
 #include "engine/stats/bets.h"
 #include "engine/stats/held_replies.h"
@@ -18,8 +19,6 @@ constexpr Micros kHalfLifeOfCounts = kHour;
 constexpr float kLeastShareTraced = 0.08;  // of the calls at the top step
 constexpr float kFewestTraced = 10;
 constexpr float kMemoryOfWay = 0.99;
-constexpr float kFewestIgnored = 50;
-constexpr float kLeastShareIgnored = 0.95;  // a call with no row may be a slow request's, which waits
 constexpr float kMostShareLinked = 0.01;
 
 }  // namespace
@@ -50,7 +49,8 @@ void Steps::Add(const pb::Evidence& evidence, SpanId span) {
       origins_.try_emplace(ToOf(evidence.claim()), Origin{.found = SpanStart(span)}).first->second;
   const pb::Evidence::Links& links = evidence.links();
   origin.calls += static_cast<float>(links.calls());
-  origin.ignored += static_cast<float>(links.ignored());
+  origin.waits.Add(links);
+  if (SpanStart(span) >= origin.found) origin.new_waits.Add(links);
   for (int i = 1; i < std::min<int>(links.hindered_size(), kObstaclesOfCall); ++i)
     origin.hindered[i] += static_cast<float>(links.hindered(i));
   if (const float ways = static_cast<float>(links.linked()) + static_cast<float>(links.refuted()); ways > 0)
@@ -76,7 +76,8 @@ uint32_t Steps::Review(Micros now, Micros life) {
   if (kept < 1) faded_ = now;
   for (auto& [id, origin] : origins_) {
     origin.calls *= kept;
-    origin.ignored *= kept;
+    origin.waits.Fade(kept);
+    origin.new_waits.Fade(kept);
     for (float& count : origin.hindered) count *= kept;
     for (auto& [through, chain] : origin.chains) {
       chain.linked *= kept;
@@ -88,8 +89,10 @@ uint32_t Steps::Review(Micros now, Micros life) {
       return kept < 1 && chain.linked < 1 && chain.prompt == 0 && !chain.HasBets();
     });
   }
-  std::erase_if(origins_, [](const auto& entry) {
-    return entry.second.chains.empty() && !entry.second.settled && entry.second.calls < 1;
+  std::erase_if(origins_, [now](const auto& entry) {
+    const Origin& origin = entry.second;
+    return origin.chains.empty() && !origin.settled && origin.calls < 1 &&
+           now - origin.found > kLifeOfAskedTest;
   });
   return std::exchange(opened_, 0);
 }
@@ -149,9 +152,7 @@ std::optional<Steps::Trace> Steps::TraceOf(ServiceId id, const Origin& origin) c
         origin.passing >= kLeastShareTraced && chain.Weakest().statistic >= kLostAt)
       return Trace{.origin = id, .through = through};
   }
-  if (origin.ignored < std::max(kFewestIgnored, kLeastShareIgnored * origin.calls) ||
-      linked > kMostShareLinked * origin.calls)
-    return std::nullopt;
+  if (!origin.waits.MostWaiting() || linked > kMostShareLinked * origin.calls) return std::nullopt;
   return Trace{.origin = id, .ignored = true};
 }
 

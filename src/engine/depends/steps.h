@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/depends/obstacle.h"
+#include "engine/depends/own_waits.h"
 #include "engine/stats/tally.h"
 #include "proto/analysis.pb.h"
 
@@ -63,6 +64,8 @@ class Steps {
     double ways_per_s = 0;
     Obstacle obstacle = Obstacle::kNone;
     bool asked = false;
+    Micros since = 0;
+    std::optional<double> most_waiting;
 
     friend bool operator==(const Progress&, const Progress&) = default;
   };
@@ -75,8 +78,11 @@ class Steps {
   // The origin's tests end, and none opens until Restart().
   void Settle(ServiceId origin);
   void Restart(ServiceId origin);
-  // Those of the origin's tests that are lost, or have long had no bet, begin again now.
-  void Retry(ServiceId origin, double threshold, Micros now);
+  // For an operator who asked at that time. Those of the origin's tests that are lost, or have long had no
+  // bet, begin again now, and so does a settled one.
+  void Retry(ServiceId origin, Micros asked, double threshold, Micros now);
+  // The same operator wants no verdict on the calls to the origin that only earlier requests bear out.
+  void Recount(ServiceId origin, Micros asked, Micros now);
 
   // Those that have tests, in rising order.
   std::vector<ServiceId> Origins() const;
@@ -141,12 +147,15 @@ class Steps {
     Micros found = 0;  // when links first showed it, or an operator last asked
     // Of the direct calls to it. They fade.
     float calls = 0;
-    float ignored = 0;
-    float passing = 1;  // as in PassingShare()
+    OwnWaits waits;
+    OwnWaits new_waits;  // since `found`
+    float passing = 1;   // as in PassingShare()
     std::array<float, kObstaclesOfCall> hindered{};
 
     Obstacle Explain(Obstacle met) const;
-    void serialize(auto& archive) { archive(chains, settled, found, calls, ignored, passing, hindered); }
+    void serialize(auto& archive) {
+      archive(chains, settled, found, calls, waits, new_waits, passing, hindered);
+    }
   };
 
   static void AddNeedsOf(ServiceId origin, const Through& through, const Chain& chain, const Market& market,

@@ -182,7 +182,7 @@ TEST(Steps, AnOpenTestTellsItsProgressOrItsObstacle) {
   EXPECT_EQ(test_at(5 * kMinute).obstacle, Obstacle::kNoHolds);
   steps.Add(BetsOn(TallyOf(0, 100, 1500)), SpanOf(5 * kMinute));
   EXPECT_EQ(test_at(5 * kMinute).obstacle, Obstacle::kWentOn);
-  steps.Retry(kBelow, 14, 5 * kMinute);
+  steps.Retry(kBelow, 5 * kMinute, 14, 5 * kMinute);
   EXPECT_EQ(test_at(5 * kMinute).holds, 0);
 }
 

@@ -46,6 +46,7 @@ struct Mapper::State {
   Ledger ledger{options.false_rate, shard.count};
   Claims claims;
   Identities identities;
+  Dedications dedications{shard, options.node_sockets};
   Planner planner{shard};
   Dependencies dependencies{options};
 
@@ -57,6 +58,7 @@ struct Mapper::State {
   absl::btree_set<ClaimKey> unsaved;
   std::optional<Micros> last_round;
   std::optional<Micros> last_review;
+  bool has_older_rules = false;  // in the state that it was restored from
 
   void SetCatalog(std::shared_ptr<const Catalog> next) {
     if (catalog) Reconsider(identities.FollowCatalog(*catalog, *next, last_round.value_or(0)), 0);
@@ -70,6 +72,7 @@ struct Mapper::State {
     ForgetDroppedServices();
     inventory.Resize(catalog->host_count());
     stays.SetCatalog(*catalog, inventory);
+    dedications.SetCatalog(*catalog, last_round.value_or(0));
     planner.SetCatalog(*catalog);
     briefer.SetCatalog(*catalog);
     sections.SetCatalog(*catalog);
@@ -89,6 +92,7 @@ struct Mapper::State {
     catalog = std::move(next);
     heirs.emplace(catalog);
     identities.ForgetLeftHosts(*catalog);
+    dedications.SetCatalog(*catalog, last_round.value_or(0));
     planner.FollowLeases(*catalog, changes.services, changes.hosts);
     briefer.MakeDue(changes.hosts);
     for (const ServiceId service : changes.services) sections.Add(SectionOfService(service));
@@ -183,6 +187,7 @@ struct Mapper::State {
     dependencies.Add(report, heard, now);
     if (report.untested()) return true;
     if (report.has_summary()) Summarize(host, report.summary(), heard);
+    if (report.has_summary()) dedications.Absorb(*catalog, host, report.summary(), at);
     AbsorbDoubts(report, at);
     for (const pb::Evidence& evidence : report.evidence()) {
       if (!identities.Trusts(FromOf(evidence.claim()), at) || !identities.Trusts(ToOf(evidence.claim()), at))
@@ -217,6 +222,7 @@ struct Mapper::State {
                   .inventory = inventory,
                   .stays = stays,
                   .identities = identities,
+                  .dedications = dedications,
                   .now = now,
                   .elapsed = elapsed},
                  ledger, claims, records);
@@ -234,7 +240,7 @@ struct Mapper::State {
     }
     for (const ServiceId service : dependencies.TakeChanged()) {
       sections.Add(SectionOfService(service));
-      pace.Ask(VersionPace::kLater);
+      pace.Ask(dependencies.open_tests().IsAwaited(service) ? VersionPace::kSoon : VersionPace::kLater);
     }
     for (const ServiceId service : dependencies.open_tests().TakeAdvanced())
       moved.insert(SectionOfService(service));
@@ -271,6 +277,7 @@ struct Mapper::State {
 
   void Load(const pb::MapperState& stored, bool alone) {
     policy = stored.policy();
+    has_older_rules |= !HasTodaysRules(stored);
     inventory.Load(stored);
     stays.Load(stored, inventory);
     for (const Claim& claim : stored.claims()) {
@@ -310,6 +317,8 @@ void Mapper::SetCatalog(std::shared_ptr<const Catalog> catalog) {
   if (catalog->leases() != state_->catalog->leases()) state_->FollowLeases(std::move(catalog));
 }
 
+const std::shared_ptr<const Catalog>& Mapper::catalog() const { return state_->catalog; }
+
 void Mapper::SetPolicy(const pb::Policy& policy) { state_->SetPolicy(policy); }
 
 bool Mapper::Absorb(const pb::HostReport& report) { return state_->Absorb(report); }
@@ -339,8 +348,7 @@ RoundResult Mapper::Decide(Micros now) {
   state.inventory.FollowHosts(*state.catalog, now);
   RoundResult result;
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
-  if (std::ranges::any_of(result.tests, [](const pb::TestRecord& test) { return test.kind() == "drives"; }))
-    PublishDedicatedCalls(*state.catalog, state.inventory, state.claims);
+  state.dedications.Publish(*state.catalog, state.claims);
   state.ReviewIfDue(now, result.tests);
   state.dependencies.Decide({.catalog = *state.catalog,
                              .heirs = *state.heirs,
@@ -351,6 +359,8 @@ RoundResult Mapper::Decide(Micros now) {
                             result.tests);
   for (auto& [key, proof] : state.dependencies.TakeProofsOfWaits())
     state.ledger.AddProofOfWait(key, std::move(proof), now, state.claims);
+  for (const ClaimKey key : state.dependencies.TakeEndedWaits())
+    EndWait(key, *state.catalog, now, state.ledger, state.claims, result.tests);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.rates_due =
@@ -396,7 +406,9 @@ bool Mapper::HastenVersion() {
   return state_->pace.Due(*state_->last_round);
 }
 
-void Mapper::KeepDrawnMap() { state_->sections.Take(0); }
+void Mapper::KeepDrawnMap() {
+  if (!state_->has_older_rules) state_->sections.Take(0);
+}
 
 std::vector<ExperimentStatus> Mapper::Experiments() const {
   const State& state = *state_;
@@ -427,6 +439,7 @@ std::string Mapper::Save() const {
   state.ledger.Store(stored);
   state.dependencies.Store(*stored.mutable_depends());
   state.identities.Store(*state.catalog, stored);
+  state.dedications.Store(stored);
   for (const auto& [key, claim] : state.claims.all()) *stored.add_claims() = claim;
   return EncodeState(stored, *state.catalog);
 }
@@ -451,6 +464,7 @@ void Mapper::Restore(std::span<const std::string_view> saved) {
   for (const pb::MapperState* stored : shards) state->Load(*stored, shards.size() == 1);
   for (const pb::MapperState* stored : shards)
     state->Reconsider(state->identities.Load(*stored, *state->catalog, state->inventory.NewestRecord()), 0);
+  state->dedications.Load(shards, state->inventory.NewestRecord());
   state->ForgetDroppedServices();
   state->stays.SetCatalog(*state->catalog, state->inventory);
   state_ = std::move(state);

@@ -66,6 +66,7 @@ class Mapper {
 
   // `catalog` must keep the IDs of the previous one.
   void SetCatalog(std::shared_ptr<const Catalog> catalog);
+  const std::shared_ptr<const Catalog>& catalog() const;
   void SetPolicy(const pb::Policy& policy);
 
   // Counts a report unless its span is at or before LastAbsorbed(host), so nothing counts twice.
@@ -92,7 +93,7 @@ class Mapper {
   // Makes a version due at once if one would be in some seconds, and then returns true.
   bool HastenVersion();
   // Says that the part of the map which was drawn before the state was saved is still at hand, under the same
-  // catalog. Call it after Restore().
+  // catalog. Call it after Restore(). A map of an earlier release's verdicts is drawn again all the same.
   void KeepDrawnMap();
   std::vector<ExperimentStatus> Experiments() const;
 

@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint32_t kStateFormat = 4;
 constexpr uint32_t kWaitRules = 3;
+constexpr uint32_t kDedicationRules = 1;
 
 std::string ChecksumOf(std::string_view bytes) {
   XXH64_canonical_t sum;
@@ -110,23 +111,32 @@ void DoubtCallers(pb::MapperState& state) {
   }
 }
 
+void MakeStale(pb::MapperState::Claim& claim) {
+  if (claim.has_removal()) return;
+  claim.set_retest_due(true);
+  claim.set_doubted(true);
+  claim.set_doubted_at(std::max(claim.doubted_at(), claim.last_seen()));
+  claim.mutable_edge()->set_stale(true);
+}
+
 // Up to release 0.4.0, any message or a connection's end could pass for an answer, and a chain's upper steps
 // had no test of their own. In 0.5.0, one connection's evidence showed the answers of others.
 void DoubtWaits(pb::MapperState& state) {
   auto& questions = *state.mutable_questions();
   const auto is_of_wait = [](const auto& question) { return KindOf(question.claim()) == ClaimKind::kWaits; };
   questions.erase(std::remove_if(questions.begin(), questions.end(), is_of_wait), questions.end());
-  const auto doubt = [](pb::MapperState::Claim& claim) {
-    if (claim.has_removal()) return;
-    claim.set_retest_due(true);
-    claim.set_doubted(true);
-    claim.set_doubted_at(std::max(claim.doubted_at(), claim.last_seen()));
-    claim.mutable_edge()->set_stale(true);
-  };
   for (pb::MapperState::Claim& claim : *state.mutable_claims()) {
-    if (KindOf(claim.key()) == ClaimKind::kWaits) doubt(claim);
+    if (KindOf(claim.key()) == ClaimKind::kWaits) MakeStale(claim);
   }
-  if (state.has_depends()) std::ranges::for_each(*state.mutable_depends()->mutable_claims(), doubt);
+  if (state.has_depends()) std::ranges::for_each(*state.mutable_depends()->mutable_claims(), MakeStale);
+}
+
+// Up to release 0.6.0, a declaration made calls of evidence from before it, and most shards missed what
+// contradicted it.
+void DoubtDedicatedCalls(pb::MapperState& state) {
+  for (pb::MapperState::Claim& claim : *state.mutable_claims()) {
+    if (claim.edge().has_grounds()) MakeStale(claim);
+  }
 }
 
 void DecodeState(std::string_view saved, const Catalog& catalog, pb::MapperState& state) {
@@ -154,13 +164,19 @@ void DecodeState(std::string_view saved, const Catalog& catalog, pb::MapperState
   if (state.format() <= 2) DoubtClaims(state);
   if (state.format() <= 3) DoubtCallers(state);
   if (state.wait_rules() < kWaitRules) DoubtWaits(state);
+  if (state.dedication_rules() < kDedicationRules) DoubtDedicatedCalls(state);
 }
 
 }  // namespace
 
+bool HasTodaysRules(const pb::MapperState& state) {
+  return state.wait_rules() == kWaitRules && state.dedication_rules() == kDedicationRules;
+}
+
 std::string EncodeState(pb::MapperState& state, const Catalog& catalog) {
   state.set_format(kStateFormat);
   state.set_wait_rules(kWaitRules);
+  state.set_dedication_rules(kDedicationRules);
   state.set_services(static_cast<uint32_t>(catalog.service_count()));
   std::string bytes = state.SerializeAsString();
   return bytes += ChecksumOf(bytes);

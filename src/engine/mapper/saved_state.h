@@ -19,4 +19,7 @@ std::string EncodeState(pb::MapperState& state, const Catalog& catalog);
 std::vector<pb::MapperState*> DecodeStates(std::span<const std::string_view> saved, const Catalog& catalog,
                                            google::protobuf::Arena& arena);
 
+// Whether its conclusions were drawn as this release draws them. If not, decoding has put some in doubt.
+bool HasTodaysRules(const pb::MapperState& state);
+
 }  // namespace ripplemap

@@ -14,13 +14,6 @@ using testing::ElementsAre;
 
 constexpr ClaimKey kSideCallsNames = ClaimOf(kSide, ClaimKind::kCalls, kNames);
 
-std::string WithChecksum(const pb::MapperState& state) {
-  std::string bytes = state.SerializeAsString();
-  XXH64_canonical_t sum;
-  XXH64_canonicalFromHash(&sum, XXH3_64bits(bytes.data(), bytes.size()));
-  return bytes.append(std::begin(sum.digest), std::end(sum.digest));
-}
-
 pb::MapperState InFormat(uint32_t format, const std::string& saved) {
   pb::MapperState state;
   EXPECT_TRUE(state.ParseFromString(saved.substr(0, saved.size() - sizeof(XXH64_canonical_t))));

@@ -19,9 +19,11 @@ pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard) 
   share.set_sensor(whole.sensor());
   share.set_sees_unix(whole.sees_unix());
   share.set_ignores_interfaces(whole.ignores_interfaces());
+  share.set_dedicated(whole.dedicated());
   for (const pb::HostSummary::Flow& flow : whole.flows()) {
     // The host's shard has the rows of its programs and unnamed sockets, which their services' rows replace.
-    if (Concerns(flow, host, shard) || shard.Has(host)) *share.add_flows() = flow;
+    // Those rows may also contradict a dedication, which is judged in the service's shard.
+    if (Concerns(flow, host, shard) || shard.Has(host) || whole.dedicated()) *share.add_flows() = flow;
   }
   if (shard.Has(host)) *share.mutable_unlisted_servers() = whole.unlisted_servers();
   for (const pb::HostSummary::Source& source : whole.sources()) {

@@ -19,6 +19,7 @@
 #include "questions/query/export.h"
 #include "questions/query/moment.h"
 #include "questions/query/overview.h"
+#include "questions/query/pair_state.h"
 #include "questions/query/why.h"
 #include "questions/report/answers.h"
 #include "questions/report/impact.h"
@@ -62,6 +63,16 @@ bool IsPaused(Control& control, const Arguments& in) {
     return in.Number("version", kNewestVersion) == kNewestVersion && control.GetSettings().policy().paused();
   } catch (const Error&) {
     return false;
+  }
+}
+
+// None for a map that is not the current one, and if no status can be had.
+query::HoldStops StopsOf(Control& control, const Arguments& in) {
+  try {
+    return in.Number("version", kNewestVersion) == kNewestVersion ? query::HoldStops(control.GetStatus())
+                                                                  : query::HoldStops();
+  } catch (const Error&) {
+    return {};
   }
 }
 
@@ -222,9 +233,12 @@ class RouteTable {
     Ask("why", "The state of a pair, and its edges with their history and evidence.",
         {Required("from", "The caller."), Required("to", "The callee."), kFormat}, pb::Why::descriptor(),
         [&control = control_](const Arguments& in, const Graph& graph) {
-          return JsonOrCsv(in, query::ExplainPair(graph, in.Text("from"), in.Text("to"),
-                                                  control.GetHistory(in.Text("from"), in.Text("to")),
-                                                  IsPaused(control, in)));
+          pb::Why why =
+              query::ExplainPair(graph, in.Text("from"), in.Text("to"),
+                                 control.GetHistory(in.Text("from"), in.Text("to")), IsPaused(control, in));
+          if (why.state().state() == query::kTesting || why.state().state() == query::kBlocked)
+            StopsOf(control, in).Explain(graph, why);
+          return JsonOrCsv(in, std::move(why));
         });
     Ask("diff", "What changed from another version to this one.",
         {Required(
@@ -243,8 +257,8 @@ class RouteTable {
         });
     Ask("coverage", "How much is proved, what is not, and what more time won't prove.", {kRows, kFormat},
         pb::Coverage::descriptor(), [&control = control_](const Arguments& in, const Graph& graph) {
-          return JsonOrCsv(
-              in, query::FindCoverage(graph, in.Number("limit", kDefaultRows), IsPaused(control, in)));
+          return JsonOrCsv(in, query::FindCoverage(graph, in.Number("limit", kDefaultRows),
+                                                   IsPaused(control, in), StopsOf(control, in)));
         });
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "questions/query/outlook.h"
 #include "questions/query/pair_state.h"
@@ -11,12 +12,13 @@
 namespace ripplemap::query {
 namespace {
 
-void AddObstacles(const Graph& graph, pb::Coverage& coverage) {
+void AddObstacles(const Graph& graph, const HoldStops& stops, pb::Coverage& coverage) {
   auto& obstacles = *coverage.mutable_obstacles();
   for (const Channel& channel : graph.unexplained()) {
     if (channel.traffic->expected()) continue;
     const Outlook outlook = OutlookOf(graph, channel);
-    if (outlook.obstacle.empty()) {
+    // An end may be untested only until its hosts make holds again.
+    if (outlook.obstacle.empty() || (outlook.obstacle == kNeitherEnd && stops.Concerns(graph, channel))) {
       coverage.set_provable_count(coverage.provable_count() + 1);
       continue;
     }
@@ -39,43 +41,53 @@ struct PairCoverage {
     const auto& states = graph.Derived<PairStates>();
     for (const auto& [from, to] : states.Joined()) {
       pb::PairState state = states.Of(from, to, kPaused);
-      ++(*all.mutable_pair_counts())[state.state()];
-      if (state.state() == kBlocked) CountObstacle(state);
-      if (state.state() == kBlocked || state.state() == kTesting) *all.add_open_pairs() = std::move(state);
+      if (state.state() == kBlocked || state.state() == kTesting) {
+        *all.add_open_pairs() = std::move(state);
+      } else {
+        ++(*all.mutable_pair_counts())[state.state()];
+      }
     }
-    std::stable_partition(all.mutable_open_pairs()->pointer_begin(), all.mutable_open_pairs()->pointer_end(),
-                          [](const pb::PairState* state) { return state->state() == kBlocked; });
-    std::stable_sort(all.mutable_pair_obstacles()->begin(), all.mutable_pair_obstacles()->end(),
-                     [](const auto& a, const auto& b) { return a.count() > b.count(); });
   }
 
-  void CountObstacle(const pb::PairState& state) {
-    auto& obstacles = *all.mutable_pair_obstacles();
-    const auto found = std::ranges::find(obstacles, state.obstacle(), &pb::Coverage::Obstacle::name);
-    pb::Coverage::Obstacle& obstacle = found == obstacles.end() ? *obstacles.Add() : *found;
-    obstacle.set_count(obstacle.count() + 1);
-    if (obstacle.count() > 1) return;
-    obstacle.set_name(state.obstacle());
-    obstacle.set_reason(state.reason());
-    obstacle.set_remedy(state.remedy());
-    obstacle.set_example(fmt::format("{} -> {}", state.from(), state.to()));
-  }
-
-  pb::Coverage all;  // with only its pairs
+  pb::Coverage all;  // with only its open pairs, and the counts of the others
 };
 
-void AddPairs(const Graph& graph, size_t limit, bool paused, pb::Coverage& coverage) {
+void CountObstacle(const pb::PairState& state, pb::Coverage& coverage) {
+  auto& obstacles = *coverage.mutable_pair_obstacles();
+  const auto found = std::ranges::find(obstacles, state.obstacle(), &pb::Coverage::Obstacle::name);
+  pb::Coverage::Obstacle& obstacle = found == obstacles.end() ? *obstacles.Add() : *found;
+  obstacle.set_count(obstacle.count() + 1);
+  if (obstacle.count() > 1) return;
+  obstacle.set_name(state.obstacle());
+  obstacle.set_reason(state.reason());
+  obstacle.set_remedy(state.remedy());
+  obstacle.set_example(fmt::format("{} -> {}", state.from(), state.to()));
+}
+
+void AddPairs(const Graph& graph, size_t limit, bool paused, const HoldStops& stops, pb::Coverage& coverage) {
   const pb::Coverage& all =
       paused ? graph.Derived<PairCoverage<true>>().all : graph.Derived<PairCoverage<false>>().all;
   *coverage.mutable_pair_counts() = all.pair_counts();
-  *coverage.mutable_pair_obstacles() = all.pair_obstacles();
-  const auto listed = static_cast<int>(std::min<size_t>(limit, all.open_pairs_size()));
-  coverage.mutable_open_pairs()->Add(all.open_pairs().begin(), all.open_pairs().begin() + listed);
+  std::vector<const pb::PairState*> open;
+  std::deque<pb::PairState> stopped;
+  for (const pb::PairState& mapped : all.open_pairs()) {
+    std::optional<pb::PairState> blocked = stops.Block(graph, mapped);
+    const pb::PairState& state = blocked ? stopped.emplace_back(*std::move(blocked)) : mapped;
+    ++(*coverage.mutable_pair_counts())[state.state()];
+    if (state.state() == kBlocked) CountObstacle(state, coverage);
+    open.push_back(&state);
+  }
+  std::stable_partition(open.begin(), open.end(),
+                        [](const pb::PairState* state) { return state->state() == kBlocked; });
+  std::stable_sort(coverage.mutable_pair_obstacles()->begin(), coverage.mutable_pair_obstacles()->end(),
+                   [](const auto& a, const auto& b) { return a.count() > b.count(); });
+  open.resize(std::min(limit, open.size()));
+  for (const pb::PairState* state : open) *coverage.add_open_pairs() = *state;
 }
 
 }  // namespace
 
-pb::Coverage FindCoverage(const Graph& graph, size_t limit, bool paused) {
+pb::Coverage FindCoverage(const Graph& graph, size_t limit, bool paused, const HoldStops& stops) {
   pb::Coverage coverage;
   coverage.set_version(graph.map().version());
   coverage.set_services(graph.services().size());
@@ -86,8 +98,8 @@ pb::Coverage FindCoverage(const Graph& graph, size_t limit, bool paused) {
   coverage.set_seen(summary.seen());
   coverage.set_stale(summary.stale_calls());
   if (summary.has_proved_share()) coverage.set_explained_share(summary.proved_share());
-  AddObstacles(graph, coverage);
-  AddPairs(graph, limit, paused, coverage);
+  AddObstacles(graph, stops, coverage);
+  AddPairs(graph, limit, paused, stops, coverage);
 
   const auto is_gap = [](const Channel& channel) { return !channel.traffic->expected(); };
   pb::Unknowns unknowns = FindUnknowns(graph, {.unexplained = is_gap}, limit);
@@ -95,6 +107,7 @@ pb::Coverage FindCoverage(const Graph& graph, size_t limit, bool paused) {
   coverage.set_unresolved_count(unknowns.unresolved_count());
   coverage.set_unexplained_count(unknowns.unexplained_count());
   coverage.mutable_untested()->Swap(unknowns.mutable_untested());
+  stops.Explain(graph, *coverage.mutable_untested());
   coverage.mutable_unresolved()->Swap(unknowns.mutable_unresolved());
   coverage.mutable_unexplained()->Swap(unknowns.mutable_unexplained());
   coverage.mutable_notes()->Swap(unknowns.mutable_notes());

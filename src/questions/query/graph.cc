@@ -10,6 +10,7 @@
 
 #include "engine/catalog/renamings.h"
 #include "engine/catalog/transport.h"
+#include "questions/query/call_path.h"
 #include "questions/query/declared.h"
 #include "questions/query/implied_waits.h"
 #include "questions/query/names.h"
@@ -164,6 +165,7 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
       {list_channels, read_rates, read_hosts, [this] { IndexTraces(); }, [this] { IndexCeilings(); },
        [this] { IndexUnlisted(); }, [&] { SortNames(HasCatalogOf(earlier, *map_) ? earlier : nullptr); }});
   IndexSteps();
+  MarkCallbacks();
   MarkImpliedWaits();
   MarkOptionalLeaps();
 }
@@ -331,7 +333,8 @@ void Graph::AddSteps(ServiceId to, std::vector<size_t>& places) {
   for (const auto& [from, trace] : node.traces_into) {
     if (places[from] == kAbsent) continue;
     Call& step = node.steps_into[places[from]];
-    step.no_delay = trace->ignored() && !step.waits();
+    // An operator who declares a call as needed may know of a part of it that no agent sees.
+    step.no_delay = trace->ignored() && !step.waits() && (step.declared == nullptr || step.optional);
   }
   for (const Call& step : node.steps_into) places[step.other] = kAbsent;
 }
@@ -367,6 +370,19 @@ void Graph::IndexSteps() {
                }
              }
            });
+}
+
+// An answer that ignores a reply may still wait for the callee, if calls lead from there back to the caller.
+void Graph::MarkCallbacks() {
+  for (ServiceId to = 0; to < nodes_.size(); ++to) {
+    if (std::ranges::none_of(nodes_[to].steps_into, &Call::no_delay)) continue;
+    const ServiceSet called = Reach(*this, {&to, 1}, Towards::kCallees, [](const Call&) { return true; });
+    for (Call& step : nodes_[to].steps_into) {
+      if (!step.no_delay || !called[step.other]) continue;
+      step.no_delay = false;
+      std::ranges::find(nodes_[step.other].steps_from, to, &Call::other)->no_delay = false;
+    }
+  }
 }
 
 void Graph::MarkImpliedWaits() {

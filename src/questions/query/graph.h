@@ -227,6 +227,7 @@ class Graph {
   void IndexCeilings();
   void IndexTraces();
   void IndexSteps();
+  void MarkCallbacks();
   void MarkImpliedWaits();
   void MarkOptionalLeaps();
   void SortNames(const Graph* earlier);

@@ -37,8 +37,7 @@ Outlook OutlookOf(const Graph& graph, const Channel& channel) {
   }
   const auto can_hold = [&](ServiceId id) { return CanHold(graph, id); };
   if (!can_hold(channel.to) && std::ranges::none_of(channel.clients, can_hold)) {
-    return {"neither end can be tested",
-            "One end needs 50 requests a minute, an agent that can hold them, and a budget."};
+    return {kNeitherEnd, "One end needs 50 requests a minute, an agent that can hold them, and a budget."};
   }
   return {.remedy = "Let testing go on."};
 }

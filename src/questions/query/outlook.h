@@ -12,6 +12,9 @@ struct Outlook {
   std::string_view remedy;
 };
 
+// The obstacle where both ends are untested, or too quiet.
+inline constexpr std::string_view kNeitherEnd = "neither end can be tested";
+
 Outlook OutlookOf(const Graph& graph, const Channel& channel);
 
 }  // namespace ripplemap::query

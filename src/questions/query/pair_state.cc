@@ -1,10 +1,13 @@
 #include "questions/query/pair_state.h"
 
+#include <google/protobuf/util/time_util.h>
+
 #include <algorithm>
 #include <queue>
 
 #include "engine/catalog/transport.h"
 #include "questions/query/pair_words.h"
+#include "questions/query/spread.h"
 
 namespace ripplemap::query {
 namespace {
@@ -18,12 +21,27 @@ size_t StepFromTop(const pb::OpenTest& test) {
   return test.through_size() - std::min<size_t>(test.step(), test.through_size());
 }
 
+const google::protobuf::Timestamp& LastProofOf(const Call& step) {
+  const pb::Edge& none = pb::Edge::default_instance();
+  const auto& depends = (step.depends != nullptr ? *step.depends : none).last_confirmed();
+  const auto& waits = (step.edge != nullptr ? *step.edge : none).waits().last_confirmed();
+  return depends < waits ? waits : depends;
+}
+
+void NameStep(size_t step, pb::PairState& state) {
+  state.set_caller(state.path(static_cast<int>(step)));
+  state.set_callee(state.path(static_cast<int>(step + 1)));
+}
+
 }  // namespace
 
 PairStates::PairStates(const Graph& graph) : graph_(graph) {
   for (const pb::OpenTest& test : graph.map().open_tests()) {
     if (const Path path = PathOf(test); std::ranges::count(path, kNoService) == 0)
       tests_[{path.front(), path.back()}] = &test;
+  }
+  for (const pb::Trace& trace : graph.map().traces()) {
+    if (trace.ignored()) ignored_.emplace(graph.Find(trace.from()), graph.Find(trace.to()));
   }
   for (const pb::Untested& entry : graph.map().untested()) untested_[graph.Find(entry.service())] = &entry;
   for (const Channel& channel : graph.unexplained()) {
@@ -116,6 +134,8 @@ PairStates::Finding PairStates::WhyNoHolds(ServiceId caller, ServiceId callee) c
 
 PairStates::Finding PairStates::Hindrance(ServiceId caller, const Call& call, bool is_top) const {
   if (call.depends != nullptr) return {};
+  if (!call.no_delay && !call.measured() && ignored_.contains({caller, call.other}))
+    return {.obstacle = Obstacle::kAnotherWay};
   if (const pb::OpenTest* test = TestOf(caller, call.other)) {
     const Obstacle obstacle = ObstacleNamed(test->obstacle());
     if (obstacle == Obstacle::kNoHolds) return WhyNoHolds(caller, call.other);
@@ -171,6 +191,34 @@ PairStates::Finding PairStates::Judge(const Path& path, const pb::OpenTest* test
   return {.obstacle = test == nullptr && are_all_proved ? Obstacle::kOtherRequests : met, .step = weakest};
 }
 
+bool PairStates::PassesNoDelay(ServiceId from, ServiceId to) const {
+  const absl::MutexLock lock(&mutex_);
+  if (!undelayed_.contains(to)) {
+    std::vector<double> shares(graph_.size());
+    shares[to] = 1;
+    const Spread spread(graph_, {.shares = shares});
+    absl::flat_hash_set<ServiceId>& undelayed = undelayed_[to];
+    for (const ServiceId id : spread.reached()) {
+      if (!spread.MayWait(id)) undelayed.insert(id);
+    }
+  }
+  return undelayed_.at(to).contains(from);
+}
+
+bool PairStates::JudgeIgnored(const Path& path, pb::PairState& state) const {
+  const auto ignored = std::ranges::adjacent_find(
+      path, [this](ServiceId caller, ServiceId callee) { return StepOf(caller, callee)->no_delay; });
+  if (ignored == path.end()) return false;
+  NameStep(ignored - path.begin(), state);
+  if (!PassesNoDelay(path.front(), path.back())) {
+    state.set_obstacle(std::string(NameOf(Obstacle::kAnotherWay)));
+  } else if (const pb::OpenTest* own = TestOf(ignored[0], ignored[1]); own && own->has_most_waiting()) {
+    *state.mutable_as_of() = own->since();
+    state.set_most_waiting(own->most_waiting());
+  }
+  return true;
+}
+
 pb::PairState PairStates::Of(ServiceId from, ServiceId to, bool paused) const {
   pb::PairState state;
   state.set_from(graph_.name(from));
@@ -182,9 +230,14 @@ pb::PairState PairStates::Of(ServiceId from, ServiceId to, bool paused) const {
   };
   if (from == to) return worded(kUnrelated);
   const Call* direct = StepOf(from, to);
-  if (direct != nullptr && direct->measured()) return worded(kProved);
-
   const pb::OpenTest* test = TestOf(from, to);
+  if (direct != nullptr && direct->measured()) {
+    *state.mutable_as_of() = LastProofOf(*direct);
+    state.set_stale(direct->stale);
+    if (test == nullptr || !(direct->stale || (test->asked() && state.as_of() < test->since())))
+      return worded(kProved);
+  }
+
   if (test != nullptr) state.set_asked(test->asked());
   // Another chain may pass the delay that this one doesn't.
   if (test != nullptr && test->through().empty() && direct != nullptr && direct->no_delay) test = nullptr;
@@ -192,18 +245,11 @@ pb::PairState PairStates::Of(ServiceId from, ServiceId to, bool paused) const {
   const Path path = test != nullptr ? PathOf(*test) : is_call ? Path{from, to} : Search(from, to);
   if (path.empty()) return worded(kUnrelated);
   for (const ServiceId id : path) state.add_path(graph_.name(id));
-  const auto name_step = [&](size_t step) {
-    state.set_caller(state.path(static_cast<int>(step)));
-    state.set_callee(state.path(static_cast<int>(step + 1)));
-  };
-  for (size_t i = 0; test == nullptr && i + 1 < path.size(); ++i) {
-    if (!StepOf(path[i], path[i + 1])->no_delay) continue;
-    name_step(i);
-    return worded(kNoWait);
-  }
+  if (test == nullptr && JudgeIgnored(path, state))
+    return worded(state.obstacle().empty() ? kNoWait : kBlocked);
 
   const Finding finding = Judge(path, test);
-  name_step(finding.step);
+  NameStep(finding.step, state);
   const bool is_going = test != nullptr && test->has_seconds_left() && !finding.stops;
   if (paused && (is_going || finding.obstacle == Obstacle::kNone)) {
     state.set_obstacle(std::string(NameOf(Obstacle::kPaused)));

@@ -3,11 +3,13 @@
 //
 // A pair is judged by one chain of calls: that of its open test, or else the direct call, or else the one
 // with the fewest obstacles. It is blocked by the first call on that chain that holds can't test. A state
-// claims nothing unless it is "proved".
+// claims nothing unless it is "proved". A pair whose proof is stale, or that an operator has asked about
+// since, has the state of its retest.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/synchronization/mutex.h>
 
 #include <string_view>
 #include <vector>
@@ -27,7 +29,7 @@ inline constexpr std::string_view kUnrelated = "unrelated";
 // Below 50 requests a minute, one hold would be over an instance's 2%.
 inline constexpr double kFewestRequestsPerSecond = 50.0 / 60;
 
-// Get it by Graph::Derived(). Immutable, so any thread may read it.
+// Get it by Graph::Derived(). Thread-safe.
 class PairStates {
  public:
   using Pair = std::pair<ServiceId, ServiceId>;
@@ -60,10 +62,19 @@ class PairStates {
   Finding Hindrance(ServiceId caller, const Call& call, bool is_top) const;
   Finding Judge(const Path& path, const pb::OpenTest* test) const;
 
+  // Whether no path, known or in doubt, passes a delay from one to the other.
+  bool PassesNoDelay(ServiceId from, ServiceId to) const;
+  // For a path with no test. Returns false unless the kernels see the replies of some call on it ignored.
+  bool JudgeIgnored(const Path& path, pb::PairState& state) const;
+
   const Graph& graph_;
+  absl::flat_hash_set<Pair> ignored_;
   absl::flat_hash_map<Pair, const pb::OpenTest*> tests_;
   absl::flat_hash_map<ServiceId, const pb::Untested*> untested_;
   absl::flat_hash_map<Pair, bool> only_unix_;  // of the seen calls
+  mutable absl::Mutex mutex_;
+  // By service, those to which it passes no delay. Each is searched for on first use.
+  mutable absl::flat_hash_map<ServiceId, absl::flat_hash_set<ServiceId>> undelayed_ ABSL_GUARDED_BY(mutex_);
 };
 
 inline pb::PairState StateOf(const Graph& graph, ServiceId from, ServiceId to, bool paused = false) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "questions/query/blast_radius.h"
 #include "questions/query/coverage.h"
 #include "questions/query/test_maps.h"
 #include "questions/query/why.h"
@@ -33,6 +34,12 @@ class States : public testing::Test {
     entry.set_service(service);
     entry.set_obstacle(obstacle);
     entry.set_reason("of its own reason");
+  }
+  void Ignore(const char* from, const char* to) {
+    pb::Trace& trace = *map_.add_traces();
+    trace.set_from(from);
+    trace.set_to(to);
+    trace.set_ignored(true);
   }
   pb::PairState State(const char* from, const char* to) const {
     const Graph graph = GraphOf(map_);
@@ -118,16 +125,112 @@ TEST_F(States, AUnixServerBlocksOnlyIfItMakesNoCall) {
 }
 
 TEST_F(States, NoWaitNeedsEveryPathToPassNoDelay) {
-  pb::Trace& trace = *map_.add_traces();
-  trace.set_from("orders");
-  trace.set_to("ledger");
-  trace.set_ignored(true);
+  Ignore("orders", "ledger");
   AddTest("orders", "ledger", "answered-first");
   EXPECT_EQ(Brief("web", "ledger"), "no-wait  orders>ledger");
   AddEdge(map_, "orders", "auth").set_calls_per_s(10);
   AddEdge(map_, "auth", "ledger").set_calls_per_s(10);
   EXPECT_THAT(State("orders", "ledger").path(), ElementsAre("orders", "auth", "ledger"));
   EXPECT_EQ(State("orders", "ledger").state(), kTesting);
+}
+
+TEST_F(States, NoWaitGivesItsBoundAndSinceWhenItWasSampled) {
+  Ignore("orders", "ledger");
+  pb::OpenTest& test = AddTest("orders", "ledger", "answered-first");
+  test.mutable_since()->set_seconds(100);
+  EXPECT_FALSE(State("web", "ledger").has_as_of());
+  test.set_most_waiting(0.005);
+  EXPECT_EQ(State("web", "ledger").as_of().seconds(), 100);
+  EXPECT_THAT(State("web", "ledger").summary(), HasSubstr("at most 0.5% of its requests"));
+}
+
+TEST_F(States, ACallbackMayCarryAWait) {
+  Ignore("orders", "ledger");
+  AddEdge(map_, "ledger", "auth").set_calls_per_s(10);
+  EXPECT_EQ(State("web", "ledger").state(), kNoWait);
+  AddSeen(map_, "auth", "orders");
+  EXPECT_EQ(Brief("web", "ledger"), "blocked another-way orders>ledger");
+  EXPECT_EQ(FindBlastRadius(GraphOf(map_), "ledger").no_delay_count(), 0);
+}
+
+TEST_F(States, SoMayACallThatIsDeclaredAsNeeded) {
+  Ignore("orders", "ledger");
+  pb::Catalog::DeclaredCall& call = *map_.mutable_catalog()->add_declared();
+  call.set_from("orders");
+  call.set_to("ledger");
+  EXPECT_EQ(Brief("orders", "ledger"), "blocked another-way orders>ledger");
+  call.set_optional(true);
+  EXPECT_EQ(State("orders", "ledger").state(), kNoWait);
+}
+
+TEST_F(States, SoMayARelayThatTheCatalogLacks) {
+  Ignore("orders", "ledger");
+  AddSeen(map_, "orders", "").set_server_address("10.9.9.9");
+  EXPECT_EQ(State("orders", "ledger").state(), kNoWait);
+  pb::Unexplained& relayed = *map_.add_unexplained();
+  relayed.set_client_address("10.9.9.9");
+  relayed.set_to("ledger");
+  EXPECT_EQ(Brief("web", "ledger"), "blocked another-way orders>ledger");
+  EXPECT_EQ(FindBlastRadius(GraphOf(map_), "ledger").no_delay_count(), 0);
+}
+
+TEST_F(States, SoMayACallbackThroughSuchARelay) {
+  Ignore("orders", "ledger");
+  AddSeen(map_, "ledger", "").set_server_address("10.9.9.9");
+  pb::Unexplained& relayed = *map_.add_unexplained();
+  relayed.set_client_address("10.9.9.8");
+  relayed.set_to("web");
+  EXPECT_EQ(State("web", "ledger").state(), kNoWait);
+  relayed.set_client_address("10.9.9.9");
+  EXPECT_EQ(Brief("web", "ledger"), "blocked another-way orders>ledger");
+}
+
+TEST_F(States, AProofGivesWayToItsRetestOnlyIfItIsStaleOrSomebodyHasAskedSince) {
+  pb::Edge& edge = AddEdge(map_, "web", "orders", "depends");
+  edge.mutable_last_confirmed()->set_seconds(100);
+  pb::OpenTest& test = AddTest("web", "orders", "answered-first");
+  test.mutable_since()->set_seconds(200);
+  EXPECT_EQ(State("web", "orders").state(), kProved);
+  test.set_asked(true);
+  EXPECT_EQ(Brief("web", "orders"), "blocked answered-first web>orders");
+  EXPECT_THAT(State("web", "orders").summary(), HasSubstr("It was last proved at"));
+  edge.mutable_last_confirmed()->set_seconds(300);
+  EXPECT_EQ(State("web", "orders").state(), kProved);
+  edge.set_stale(true);
+  EXPECT_EQ(State("web", "orders").state(), kBlocked);
+}
+
+TEST_F(States, NoTimeIsPromisedBeforeAHoldHasCounted) {
+  AddTest("orders", "ledger").set_seconds_left(40);
+  EXPECT_EQ(State("orders", "ledger").summary(),
+            "Being tested: no hold has counted yet at orders -> ledger.");
+}
+
+TEST_F(States, HostsThatMakeNoHoldsAreTheObstacle) {
+  AddTest("orders", "ledger").set_seconds_left(40);
+  AddUntested("ledger", "own-clients");
+  const Graph graph = GraphOf(map_);
+  pb::ClusterStatus status;
+  pb::ClusterStatus::Problem& problem = *status.add_problems();
+  problem.set_reason("refused: late timers");
+  for (const HostId host : graph.HostsOf(graph.Require("ledger")))
+    problem.add_hosts(graph.catalog().host(host).name());
+  const auto state_of = [&](const char* from) {
+    pb::Why why = ExplainPair(graph, from, "ledger", {});
+    HoldStops(status).Explain(graph, why);
+    return why.state();
+  };
+  EXPECT_EQ(state_of("orders").state(), kTesting);
+  problem.set_stops_holds(true);
+  for (const char* from : {"web", "orders"}) {
+    EXPECT_EQ(state_of(from).obstacle(), "holds-stopped");
+    EXPECT_THAT(state_of(from).summary(), testing::AllOf(HasSubstr("Blocked"), HasSubstr("late timers")));
+    EXPECT_FALSE(state_of(from).has_seconds_left());
+  }
+  const pb::Coverage coverage = FindCoverage(graph, 10, /*paused=*/false, HoldStops(status));
+  EXPECT_EQ(coverage.pair_obstacles(0).name(), "holds-stopped");
+  const auto entry = std::ranges::find(coverage.untested(), "ledger", &pb::Untested::service);
+  EXPECT_THAT(entry->reason(), HasSubstr("late timers"));
 }
 
 }  // namespace

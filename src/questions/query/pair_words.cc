@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "questions/query/moment.h"
 #include "questions/query/pair_state.h"
 #include "questions/query/unknowns.h"
 
@@ -19,7 +20,8 @@ struct Words {
 constexpr std::string_view kTryElsewhere =
     "Holds of 3 ms can't settle it. Assume that it waits, or try a longer delay in a test environment.";
 
-Words WordsFor(Obstacle obstacle) {
+// For what keeps holds from testing one call.
+Words WordsForCall(Obstacle obstacle) {
   switch (obstacle) {
     case Obstacle::kUnlinked:
       return {"the kernel links the calls from {0} to {1} to no request that {0} answers",
@@ -51,6 +53,13 @@ Words WordsFor(Obstacle obstacle) {
     case Obstacle::kShortHolds:
       return {"the calls from {0} to {1} overlap on one connection, where holds are too short to tell",
               "Have {0} use a connection for each call at a time, or slow {1} down in a test environment."};
+    default:
+      return {};
+  }
+}
+
+Words WordsFor(Obstacle obstacle) {
+  switch (obstacle) {
     case Obstacle::kFewHolds:
       return {"the budget allows few holds on the replies of {1} to {0}",
               "A few busy connections earn little. If each message is a whole request, set the "
@@ -76,6 +85,12 @@ Words WordsFor(Obstacle obstacle) {
     case Obstacle::kConsumer:
       return {"{0} takes its work from {1}, so it has no answer that a held reply could delay",
               "Assume that its work stops when {1} does."};
+    case Obstacle::kAnotherWay:
+      return {
+          "{0} answers before the replies of {1} come, but its requests may wait in another way, as for a "
+          "callback, a lock or a call in doubt",
+          "Assume that it waits, or slow {1} down in a test environment. List any relay between the two in "
+          "the catalog."};
     case Obstacle::kUnixLeaf:
       return {
           "{0} calls {1} over a Unix socket, where nothing can be held, and {1} makes no call that can be",
@@ -95,28 +110,48 @@ Words WordsFor(Obstacle obstacle) {
       return {"the call from {0} to {1} is declared, but no agent has seen it",
               "Run an agent on the hosts of {0}."};
     default:
-      return {};
+      return WordsForCall(obstacle);
   }
 }
 
 std::string Progress(const pb::PairState& state) {
   if (!state.has_seconds_left())
     return "Being tested: the kernels are looking for requests that take this path.";
+  const std::string slowness =
+      state.reason().empty() ? "" : fmt::format(" It is slow because {}.", state.reason());
+  if (state.holds() == 0) {
+    return fmt::format("Being tested: no hold has counted yet at {} -> {}.{}", state.caller(), state.callee(),
+                       slowness);
+  }
   const bool names_step = state.path_size() > 2 && state.reason().empty();
   return fmt::format("Being tested: {}{}, evidence {:.0f} of {:.0f}, about {} to go.{}",
                      Count(state.holds(), "hold"),
                      names_step ? fmt::format(" at {} -> {}", state.caller(), state.callee()) : "",
-                     state.statistic() + 0.0, state.threshold(), RoughTime(state.seconds_left()),
-                     state.reason().empty() ? "" : fmt::format(" It is slow because {}.", state.reason()));
+                     state.statistic() + 0.0, state.threshold(), RoughTime(state.seconds_left()), slowness);
+}
+
+// Of a pair that has an edge.
+std::string EarlierProof(const pb::PairState& state) {
+  if (state.as_of().seconds() == 0) return state.stale() ? " Its proof is stale." : "";
+  return fmt::format(" It was last proved at {}{}.", TimeText(state.as_of()),
+                     state.stale() ? ", and that proof is stale" : "");
 }
 
 std::string Summary(const pb::PairState& state) {
-  if (state.state() == kProved)
-    return fmt::format("Proved: the answers of {} wait for {}.", state.from(), state.to());
-  if (state.state() == kNoWait)
-    return fmt::format("No wait: {} answers before the replies of {} come.", state.caller(), state.callee());
-  if (state.state() == kTesting) return Progress(state);
-  if (state.state() == kBlocked) return fmt::format("Blocked: {}.", state.reason());
+  if (state.state() == kProved) {
+    return fmt::format("Proved: the answers of {} wait for {}.{}", state.from(), state.to(),
+                       EarlierProof(state));
+  }
+  if (state.state() == kNoWait) {
+    return fmt::format(
+        "No wait: {} answers before the replies of {} come.{}", state.caller(), state.callee(),
+        state.has_most_waiting()
+            ? fmt::format(" The samples leave room for a wait in at most {:g}% of its requests.",
+                          100 * state.most_waiting())
+            : "");
+  }
+  if (state.state() == kTesting) return Progress(state) + EarlierProof(state);
+  if (state.state() == kBlocked) return fmt::format("Blocked: {}.{}", state.reason(), EarlierProof(state));
   if (state.from() == state.to()) return "Nothing to test: a service's wait for itself is not tested.";
   return fmt::format("Nothing to test: no known calls lead from {} to {}.", state.from(), state.to());
 }
@@ -145,7 +180,21 @@ void AddWords(const pb::Untested* entry, pb::PairState& state) {
   if (state.state() == kTesting && obstacle == Obstacle::kFewHolds && !state.asked())
     state.mutable_remedy()->insert(
         0, fmt::format("`ripplemap test {} {}` puts it first. ", state.from(), state.to()));
-  state.set_summary(Summary(state));
+  AddSummary(state);
+}
+
+void AddSummary(pb::PairState& state) { state.set_summary(Summary(state)); }
+
+pb::PairState AwaitingRetest(const pb::PairState& earlier) {
+  pb::PairState state = earlier;
+  state.set_state(std::string(kTesting));
+  state.set_asked(true);
+  state.clear_most_waiting();
+  if (earlier.state() == kNoWait) state.clear_as_of();
+  state.set_summary(
+      fmt::format("Being tested: too few new requests have been sampled so far. The earlier result was `{}`.",
+                  earlier.state()));
+  return state;
 }
 
 }  // namespace ripplemap::query

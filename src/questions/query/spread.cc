@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "questions/query/step_rates.h"
+#include "questions/query/suspects.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
@@ -43,6 +44,32 @@ Spread::Spread(const Graph& graph, const Origins& origins)
     Extend(id, ties_[id].route);
   }
   if (!origins.fail && !graph.map().catalog().declared().empty()) FindNeeded();
+  FindSuspected();
+}
+
+// To say that no delay passes takes what it takes to keep a rule: no path may be left that could carry one.
+void Spread::FindSuspected() {
+  if (std::ranges::all_of(reached_, [this](ServiceId id) { return MayWait(id); })) return;
+  std::vector<ServiceId> suspects = SuspectPaths::Of(graph_, origins_.towards).FindForRule(*this);
+  std::ranges::copy(SuspectedCallbacks(), std::back_inserter(suspects));
+  const ServiceSet suspected = Reach(graph_, suspects, origins_.towards, [](const Call&) { return true; });
+  for (const ServiceId id : reached_) ties_[id].suspected = suspected[id];
+}
+
+// The services beyond a call that passes no delay, if a path in doubt may close a ring with that call. The
+// graph has dealt with the rings of known calls.
+std::vector<ServiceId> Spread::SuspectedCallbacks() const {
+  std::vector<ServiceId> ends;
+  std::ranges::copy_if(graph_.services(), std::back_inserter(ends), [this](ServiceId id) {
+    return (Reached(id) || origins_.shares[id] > 0) && std::ranges::any_of(StepsOn(id), &Call::no_delay);
+  });
+  const Towards back = towards_callers() ? Towards::kCallees : Towards::kCallers;
+  const ServiceSet known = Reach(graph_, ends, back, [](const Call&) { return true; });
+  const std::vector<double> shares(known.begin(), known.end());
+  std::vector<ServiceId> found =
+      SuspectPaths::Of(graph_, back).Find(Spread(graph_, {.shares = shares, .towards = back})).services;
+  std::erase_if(found, [this](ServiceId id) { return !Reached(id) || MayWait(id); });
+  return found;
 }
 
 void Spread::FindNeeded() {
@@ -115,7 +142,7 @@ Basis Spread::BasisOf(ServiceId id) const {
   if (tie.direct != nullptr && tie.direct->measured()) return Basis::kMeasured;
   if (!tie.route.no_delay && tie.route.sure > 0) return Basis::kInferred;
   if (tie.direct != nullptr && tie.direct->traced) return Basis::kTraced;
-  return tie.route.no_delay ? Basis::kNoDelay : Basis::kPossible;
+  return tie.route.no_delay && !tie.suspected ? Basis::kNoDelay : Basis::kPossible;
 }
 
 void Spread::DescribePath(ServiceId id, Route route, pb::BlastRadius::Hit& hit) const {

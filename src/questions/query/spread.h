@@ -78,9 +78,12 @@ class Spread {
     ServiceId origin = kNoService;
     const pb::GainBound* bound = nullptr;  // between it and the only origin
     bool settled = false;
+    bool suspected = false;  // a path in doubt ties it too. It is set only if its route passes no delay
   };
 
   void FindNeeded();
+  void FindSuspected();
+  std::vector<ServiceId> SuspectedCallbacks() const;
   void NoteDirect(ServiceId origin);
   void Extend(ServiceId from, const Route& so_far);
   void Offer(ServiceId id, const Route& route);

@@ -83,7 +83,12 @@ void Claims::Review(ClaimKey key, Micros last_seen, bool suspect, Micros now) {
   const bool stale = suspect || age > kDay;
   if (stale != claim.edge().stale()) Note(key, Change::kRoutine);
   claim.mutable_edge()->set_stale(stale);
-  if (claim.retest_due() || age < TimeToRetest(FromOf(key))) return;
+  if (age >= TimeToRetest(FromOf(key))) Retest(key);
+}
+
+void Claims::Retest(ClaimKey key) {
+  Claim& claim = claims_.at(key);
+  if (claim.retest_due()) return;
   claim.set_retest_due(true);
   Note(key, Change::kNone);
   turned_.insert(key);

@@ -33,6 +33,8 @@ class Claims {
   void Remove(ClaimKey key, const pb::TestRecord& record);
   // Notes when a call that could be the claim's own was last seen, and whether it is stale whatever its age.
   void Review(ClaimKey key, Micros last_seen, bool suspect, Micros now);
+  // Makes a published claim due for a new test. It stays as fresh as it is.
+  void Retest(ClaimKey key);
   // Makes the published claims that `select` picks stale at once, and due for a new test. Calls up to `until`
   // don't clear them.
   void Doubt(absl::FunctionRef<bool(const Claim&)> select, Micros until);

@@ -7,7 +7,6 @@
 
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
-#include "engine/mapper/claims/dedication.h"
 #include "engine/mapper/common/timestamps.h"
 #include "engine/mapper/draw_map.h"
 #include "engine/stats/bets.h"
@@ -124,7 +123,7 @@ class Review {
 bool IsUnsupported(ClaimKey key, const Claims& claims, const ReviewSources& sources) {
   if (KindOf(key) == ClaimKind::kPrecedes) return true;
   const pb::Edge& edge = claims.all().at(key).edge();
-  if (edge.has_grounds()) return !IsDrivenOnDedicatedHosts(key, claims, sources.catalog, sources.inventory);
+  if (edge.has_grounds()) return !sources.dedications.Upholds(key, claims, sources.catalog);
   if (KindOf(key) == ClaimKind::kDrives) {
     const Claim* named = claims.Published(WithKind(key, ClaimKind::kCalls));
     return edge.stale() && named != nullptr && !named->edge().has_grounds() && !named->edge().stale();
@@ -169,7 +168,26 @@ bool IsBorneOut(const Claim& call, const Sighting& sighting, const Identities& i
   return sighting.last_own > (wrong_until == 0 ? 0 : wrong_until + kSummaryLag);
 }
 
+pb::TestRecord RemoveOn(std::string_view grounds, ClaimKey key, const Catalog& catalog, Micros now,
+                        Ledger& ledger, Claims& claims) {
+  pb::TestRecord record = ledger.GiveUp(key, catalog, claims);
+  record.set_grounds(std::string(grounds));
+  if (grounds == kRetired) record.set_catalog(catalog.data().version());
+  Conclude(record, key, "removed", catalog, now);
+  claims.Remove(key, record);
+  return record;
+}
+
 }  // namespace
+
+void EndWait(ClaimKey key, const Catalog& catalog, Micros now, Ledger& ledger, Claims& claims,
+             std::vector<pb::TestRecord>& records) {
+  // Holds outrank traces, and the traces' counts cover about this long.
+  constexpr Micros kLately = kHour;
+  const Claim* wait = claims.Published(key);
+  if (wait != nullptr && now - InstantOf(wait->edge().last_confirmed()) >= kLately)
+    records.push_back(RemoveOn(kUnawaited, key, catalog, now, ledger, claims));
+}
 
 // A bet that each span would have such a call. Its margin is the lowest chance that a day of silence rules
 // out.
@@ -202,11 +220,7 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
   Review review(sources);
   const auto runs = sources.stays.job_runs().TakeEndedBefore(now - kSummaryLag, sources.inventory);
   const auto remove_on = [&](std::string_view grounds, ClaimKey key) {
-    pb::TestRecord& record = records.emplace_back(ledger.GiveUp(key, catalog, claims));
-    record.set_grounds(std::string(grounds));
-    if (grounds == kRetired) record.set_catalog(catalog.data().version());
-    Conclude(record, key, "removed", catalog, now);
-    claims.Remove(key, record);
+    records.push_back(RemoveOn(grounds, key, catalog, now, ledger, claims));
   };
   // The claims on one pair of services follow each other, the call first, and are as fresh as the call.
   // A `drives` stands alone.
@@ -265,7 +279,6 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
         claims.Remove(key, records.emplace_back(SilenceRecord(key, silent_for, catalog, threshold, now)));
     }
   }
-  PublishDedicatedCalls(catalog, sources.inventory, claims);
 }
 
 }  // namespace ripplemap

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "engine/mapper/claims/claims.h"
+#include "engine/mapper/claims/dedication.h"
 #include "engine/mapper/claims/identities.h"
 #include "engine/mapper/claims/ledger.h"
 #include "engine/mapper/seen/heirs.h"
@@ -19,6 +20,7 @@ struct ReviewSources {
   const Inventory& inventory;
   Stays& stays;
   const Identities& identities;
+  const Dedications& dedications;
   Micros now;
   Micros elapsed;  // since the last review
 };
@@ -31,5 +33,9 @@ pb::TestRecord SilenceRecord(ClaimKey key, Micros silent_for, const Catalog& cat
 // day of complete records has shown to be gone, and those for which TestRecord::grounds has a name.
 void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
                   std::vector<pb::TestRecord>& records);
+
+// Removes that `waits` as unawaited, if it is published and no hold has lately proved it.
+void EndWait(ClaimKey key, const Catalog& catalog, Micros now, Ledger& ledger, Claims& claims,
+             std::vector<pb::TestRecord>& records);
 
 }  // namespace ripplemap

@@ -158,8 +158,8 @@ void Dependencies::Decide(const Sources& sources, std::vector<pb::TestRecord>& r
   calls_.Advance(sources.catalog, sources.now);
   for (auto& [id, service] : services_) ReviewService(id, service, sources, records);
   ReviewClaims(sources, records);
-  std::map<ServiceId, Steps*> tests;
-  for (auto& [id, service] : services_) tests[id] = &service.dependent.steps();
+  std::map<ServiceId, Dependent*> tests;
+  for (auto& [id, service] : services_) tests[id] = &service.dependent;
   open_tests_.Review({.catalog = sources.catalog,
                       .policy = sources.policy,
                       .calls = calls_,
@@ -184,6 +184,9 @@ void Dependencies::ReviewService(ServiceId id, Service& service, const Sources& 
   std::vector<Steps::Trace> traces = service.dependent.steps().Traces();
   std::erase_if(traces,
                 [&](const Steps::Trace& trace) { return std::ranges::count(edges, trace.origin) > 0; });
+  for (const Steps::Trace& trace : traces) {
+    if (trace.ignored) ended_waits_.insert(ClaimOf(id, ClaimKind::kWaits, trace.origin));
+  }
   if (std::exchange(service.traces, traces) != traces) newly_traced_.insert(id);
   const bool is_due = !edges.empty() && std::abs(sources.now - service.measured) >= kPauseBetweenGains;
   if (!is_due && findings.proved.empty()) return;
@@ -218,6 +221,7 @@ void Dependencies::FollowGain(ClaimKey key, const GainFlow& gains, const Sources
       gains.IsUnawaited(ToOf(key), bar) && !dependent.steps().IsAhead(ToOf(key))) {
     pb::TestRecord record = RemovalOn(kUnawaited, key, *study.retested, sources);
     *record.mutable_gain() = gain;
+    ended_waits_.insert(WithKind(key, ClaimKind::kWaits));
     return Remove(key, std::move(record), records);
   }
   if (study.proof && IsNews(gain, edge, sources.now)) Publish(key, gain, sources, records);

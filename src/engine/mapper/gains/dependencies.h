@@ -49,6 +49,8 @@ class Dependencies {
   void ListTraces(const Catalog& catalog, ServiceId from, pb::Map& map) const;
   // The proofs of direct calls since the last call, as in Ledger::AddProofOfWait().
   std::map<ClaimKey, pb::TestRecord> TakeProofsOfWaits() { return std::exchange(proofs_of_waits_, {}); }
+  // The `waits` of the pairs that traces have shown to have no wait, since the last call. Few are published.
+  absl::btree_set<ClaimKey> TakeEndedWaits() { return std::exchange(ended_waits_, {}); }
 
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
@@ -91,6 +93,7 @@ class Dependencies {
   OpenTests open_tests_{shard_};
   absl::btree_set<ServiceId> newly_traced_;
   std::map<ClaimKey, pb::TestRecord> proofs_of_waits_;
+  absl::btree_set<ClaimKey> ended_waits_;
   bool claims_lack_tests_ = false;
   uint64_t rounds_ = 0;
   uint64_t next_review_ = 0;

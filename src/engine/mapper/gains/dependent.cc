@@ -29,7 +29,7 @@ namespace {
 
 // It rises with each change of what is saved, or of what that means. Tests can be made again, so no release
 // reads another's.
-constexpr uint32_t kLayout = 27;
+constexpr uint32_t kLayout = 28;
 
 void CountLosses(const pb::Tally& bets, int64_t& lost) {
   const Tally tally(bets);
@@ -83,6 +83,16 @@ Dependent::Findings Dependent::Review(Micros now, const Rules& rules) {
 void Dependent::Reopen(ServiceId dependency, Micros now) {
   Study& study = studies_.try_emplace(dependency, Study{.opened = now}).first->second;
   if (!std::exchange(study.has_edge, true)) study.retested = study.opened;
+}
+
+void Dependent::Retry(ServiceId dependency, Micros asked, double threshold, Micros now) {
+  if (const auto found = studies_.find(dependency); found != studies_.end() && found->second.has_edge) {
+    Study& study = found->second;
+    // A new leader takes every request for new.
+    if (study.proved >= asked) return;
+    study.retested = study.retested.value_or(now);
+  }
+  steps_.Retry(dependency, asked, threshold, now);
 }
 
 void Dependent::Forget(ServiceId dependency) {

@@ -42,6 +42,8 @@ class Dependent {
   Findings Review(Micros now, const Rules& rules);
   // Says that the map has this edge. Its retest begins, unless the pair has a proof or a retest.
   void Reopen(ServiceId dependency, Micros now);
+  // For an operator who asked at that time. An earlier proof is tested again.
+  void Retry(ServiceId dependency, Micros asked, double threshold, Micros now);
   // Drops all that is known of the pair.
   void Forget(ServiceId dependency);
 

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/catalog/asked_tests.h"
 #include "engine/catalog/budgets.h"
 #include "engine/mapper/common/rounding.h"
+#include "engine/mapper/common/timestamps.h"
 #include "engine/span/claim_key.h"
 
 namespace ripplemap {
@@ -51,9 +53,7 @@ bool OpenTests::FollowPolicy(const pb::Policy& policy, const Catalog& catalog, M
   std::map<std::pair<ServiceId, ServiceId>, Micros> asked;
   for (const pb::AskedTest& test : policy.asked()) {
     const std::pair pair(catalog.FindService(test.from()), catalog.FindService(test.to()));
-    if (pair.first == kNoService || pair.second == kNoService || !shard_.Has(pair.first) ||
-        test.until_us() <= now)
-      continue;
+    if (pair.first == kNoService || pair.second == kNoService || test.until_us() <= now) continue;
     asked[pair] = test.until_us();
     if (asked_[pair] != test.until_us()) newly_asked_.push_back(pair);
   }
@@ -61,7 +61,27 @@ bool OpenTests::FollowPolicy(const pb::Policy& policy, const Catalog& catalog, M
   return std::exchange(paused_, policy.paused()) != policy.paused() || was_asked;
 }
 
-void OpenTests::Review(const Sources& sources, const std::map<ServiceId, Steps*>& tests) {
+bool OpenTests::IsAwaited(ServiceId from) const {
+  const auto first = asked_.lower_bound({from, 0});
+  return first != asked_.end() && first->first.first == from;
+}
+
+// The verdict that there is no wait may rest on any call between the two, in any shard.
+void OpenTests::BeginAsked(ServiceId from, ServiceId to, const Sources& sources,
+                           const std::map<ServiceId, Dependent*>& tests) const {
+  const Micros asked = asked_.at({from, to}) - kLifeOfAskedTest;
+  if (tests.contains(from)) tests.at(from)->Retry(to, asked, sources.threshold, sources.now);
+  const std::set<ServiceId> between = CallersBetween(from, to, sources.calls);
+  for (const ServiceId caller : between) {
+    if (!tests.contains(caller)) continue;
+    for (const auto& [callee, link] : sources.calls.node(caller).callees) {
+      if (callee == to || between.contains(callee))
+        tests.at(caller)->steps().Recount(callee, asked, sources.now);
+    }
+  }
+}
+
+void OpenTests::Review(const Sources& sources, const std::map<ServiceId, Dependent*>& tests) {
   const auto is_exempt = [&](ServiceId id) {
     return id >= sources.catalog.service_count() || LimitOf(sources.policy, sources.catalog, id) == 0;
   };
@@ -74,27 +94,25 @@ void OpenTests::Review(const Sources& sources, const std::map<ServiceId, Steps*>
   unfollowed_ = std::move(unfollowed);
   threshold_ = sources.threshold;
 
-  for (const auto& [from, to] : std::exchange(newly_asked_, {})) {
-    if (tests.contains(from)) tests.at(from)->Retry(to, sources.threshold, sources.now);
-  }
+  for (const auto& [from, to] : std::exchange(newly_asked_, {})) BeginAsked(from, to, sources, tests);
   Steps::Needs needs;
   std::map<ServiceId, std::set<ServiceId>> asked;
   for (const auto& [pair, until] : asked_) {
-    if (unfollowed_.contains(pair.first)) continue;
-    if (tests.contains(pair.first) && tests.at(pair.first)->IsSettled(pair.second)) continue;
+    if (!shard_.Has(pair.first) || unfollowed_.contains(pair.first)) continue;
+    if (tests.contains(pair.first) && tests.at(pair.first)->steps().IsSettled(pair.second)) continue;
     asked[pair.first].insert(pair.second);
     // Its chain may have yet to be found.
     for (const ServiceId id : CallersBetween(pair.first, pair.second, sources.calls)) needs[id];
   }
   std::erase_if(listed_, [&](const auto& entry) { return !tests.contains(entry.first); });
-  for (const auto& [id, steps] : tests) {
+  for (const auto& [id, dependent] : tests) {
     const Steps::Market market{.top = id,
                                .threshold = sources.threshold,
                                .now = sources.now,
                                .asked = asked[id],
                                .is_exempt = is_exempt};
-    if (!unfollowed_.contains(id)) steps->AddNeeds(market, needs);
-    NoteProgress(id, steps->OpenTests(market), sources);
+    if (!unfollowed_.contains(id)) dependent->steps().AddNeeds(market, needs);
+    NoteProgress(id, dependent->steps().OpenTests(market), sources);
   }
   for (auto& [caller, callees] : needs) {
     for (auto& [callee, need] : callees)
@@ -111,7 +129,12 @@ void OpenTests::NoteProgress(ServiceId id, std::vector<Steps::Progress> tests, c
   for (Steps::Progress& test : tests) {
     if (paused_ &&
         (test.obstacle == Obstacle::kNone || test.obstacle >= Obstacle::kRare || test.seconds_left > 0))
-      test = {.origin = test.origin, .through = test.through, .obstacle = Obstacle::kPaused};
+      test = {.origin = test.origin,
+              .through = test.through,
+              .obstacle = Obstacle::kPaused,
+              .asked = test.asked,
+              .since = test.since,
+              .most_waiting = test.most_waiting};
     if (test.obstacle != Obstacle::kNoHolds || test.step == 0) continue;
     // An upper step's trials make no bets if a timer below it is due too soon. Then they soon stop.
     const auto before = std::ranges::find(listed.tests, test.origin, &Steps::Progress::origin);
@@ -119,7 +142,10 @@ void OpenTests::NoteProgress(ServiceId id, std::vector<Steps::Progress> tests, c
       test.obstacle = Obstacle::kTimer;
   }
   const auto is_alike = [](const Steps::Progress& a, const Steps::Progress& b) {
-    return a.asked || b.asked ? a == b : a.origin == b.origin && a.obstacle == b.obstacle;
+    return a.asked || b.asked
+               ? a == b
+               : std::tie(a.origin, a.obstacle, a.since) == std::tie(b.origin, b.obstacle, b.since) &&
+                     a.most_waiting.has_value() == b.most_waiting.has_value();
   };
   if (listed.tests == tests || (std::abs(now - listed.told) < kPauseBetweenFigures &&
                                 std::ranges::equal(listed.tests, tests, is_alike)))
@@ -163,6 +189,8 @@ void OpenTests::List(const Catalog& catalog, ServiceId from, Spares spares, pb::
     test.set_obstacle(std::string(NameOf(is_spared ? Obstacle::kOwnClients : progress.obstacle)));
     test.set_requests_per_s(Rounded(progress.ways_per_s));
     test.set_asked(progress.asked);
+    *test.mutable_since() = StampOf(progress.since);
+    if (progress.most_waiting) test.set_most_waiting(*progress.most_waiting);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "engine/depends/steps.h"
 #include "engine/mapper/common/shard.h"
 #include "engine/mapper/gains/call_graph.h"
+#include "engine/mapper/gains/dependent.h"
 #include "proto/map.pb.h"
 #include "proto/plan.pb.h"
 
@@ -32,7 +33,9 @@ class OpenTests {
   // Call it in every round. Returns whether the tests should be reviewed in this one, whatever their age.
   bool FollowPolicy(const pb::Policy& policy, const Catalog& catalog, Micros now);
   // `tests` has those of each of the shard's services.
-  void Review(const Sources& sources, const std::map<ServiceId, Steps*>& tests);
+  void Review(const Sources& sources, const std::map<ServiceId, Dependent*>& tests);
+  // Whether an operator is waiting for one of the service's tests.
+  bool IsAwaited(ServiceId from) const;
 
   // Adds what the analyzers of the service's hosts are to know.
   void Brief(ServiceId id, pb::Briefing& briefing) const;
@@ -49,12 +52,14 @@ class OpenTests {
     Micros told = 0;
   };
 
+  void BeginAsked(ServiceId from, ServiceId to, const Sources& sources,
+                  const std::map<ServiceId, Dependent*>& tests) const;
   void NoteProgress(ServiceId id, std::vector<Steps::Progress> tests, const Sources& sources);
 
   Shard shard_;
   bool paused_ = false;
   double threshold_ = 0;
-  std::map<std::pair<ServiceId, ServiceId>, Micros> asked_;  // with when each ends
+  std::map<std::pair<ServiceId, ServiceId>, Micros> asked_;  // of all shards, with when each ends
   std::vector<std::pair<ServiceId, ServiceId>> newly_asked_;
   std::set<ServiceId> unfollowed_;  // of this shard's services
   Steps::Needs needs_;              // as the hosts were last told

@@ -24,11 +24,18 @@ std::string NameHosts(std::span<const std::string> hosts) {
   return text;
 }
 
-using HostsByProblem = std::map<std::string, std::vector<std::string>>;
+struct Problem {
+  std::string reason;
+  bool stops_holds = false;
+
+  friend auto operator<=>(const Problem&, const Problem&) = default;
+};
+using HostsByProblem = std::map<Problem, std::vector<std::string>>;
 
 void AddProblems(const HostsByProblem& hosts_by_problem, pb::ClusterStatus& status) {
   for (const auto& [problem, hosts] : hosts_by_problem) {
-    AddProblem(NameHosts(hosts), problem, status);
+    AddProblem(NameHosts(hosts), problem.reason, status);
+    status.mutable_problems()->rbegin()->set_stops_holds(problem.stops_holds);
     status.mutable_problems()->rbegin()->mutable_hosts()->Assign(hosts.begin(), hosts.end());
   }
 }
@@ -54,18 +61,19 @@ std::string WhyNoRecordsAreSeen(std::span<const CollectorStatus> collectors) {
                      silent->name);
 }
 
-std::vector<std::string> ProblemsOf(const pb::AgentHealth& health) {
-  std::vector<std::string> problems;
-  if (health.refused()) problems.push_back("refused: " + health.why_not_marking());
-  if (!health.refused() && !health.why_not_marking().empty()) {
-    problems.push_back("not marking: " + health.why_not_marking());
+std::vector<Problem> ProblemsOf(const pb::AgentHealth& health) {
+  std::vector<Problem> problems;
+  if (health.refused() || !health.why_not_marking().empty()) {
+    problems.push_back(
+        {.reason = (health.refused() ? "refused: " : "not marking: ") + health.why_not_marking(),
+         .stops_holds = true});
   }
   if (!health.why_not_following().empty())
-    problems.push_back("can't follow threads, so no dependency is proved there: " +
-                       health.why_not_following());
+    problems.push_back(
+        {"can't follow threads, so no dependency is proved there: " + health.why_not_following()});
   if (health.dropped_records() > 0 && health.since_drop_us() < kDropShownFor)
-    problems.emplace_back("dropped records; those spans are not tested");
-  problems.insert(problems.end(), health.strangers().begin(), health.strangers().end());
+    problems.push_back({"dropped records; those spans are not tested"});
+  for (const std::string& stranger : health.strangers()) problems.push_back({stranger});
   return problems;
 }
 
@@ -213,31 +221,33 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
     if (agent.silent_for_us() > kAgentTimeout) continue;
     const HostId host = catalog.FindHost(agent.host());
     if (host == kNoHost || catalog.host(host).site() != site) {
-      hosts_by_problem[fmt::format("reports to site {}, but the catalog does not list it there", site)]
+      hosts_by_problem[{fmt::format("reports to site {}, but the catalog does not list it there", site)}]
           .push_back(agent.host());
       continue;
     }
     if (catalog.host(host).agentless()) {
-      hosts_by_problem["its agent holds nothing, since the catalog says `agent: false`"].push_back(
+      hosts_by_problem[{"its agent holds nothing, since the catalog says `agent: false`"}].push_back(
           agent.host());
       continue;
     }
     reporting[host] = true;
     if (unexported.contains(agent.host())) {
-      hosts_by_problem["no holds: its flow exports reach no collector, or lack delay_seconds"].push_back(
-          agent.host());
+      hosts_by_problem[{.reason = "no holds: its flow exports reach no collector, or lack delay_seconds",
+                        .stops_holds = true}]
+          .push_back(agent.host());
     } else if (unread.contains(host)) {
-      hosts_by_problem["no holds: no complete span of its records has been analysed lately"].push_back(
-          agent.host());
+      hosts_by_problem[{.reason = "no holds: no complete span of its records has been analysed lately",
+                        .stops_holds = true}]
+          .push_back(agent.host());
     }
-    for (const std::string& problem : ProblemsOf(agent.health()))
+    for (const Problem& problem : ProblemsOf(agent.health()))
       hosts_by_problem[problem].push_back(agent.host());
   }
   for (HostId id = 0; id < catalog.host_count(); ++id) {
     const pb::Catalog::Host& host = catalog.host(id);
     if (host.retired() || host.agentless() || host.site() != site) continue;
     summary.set_hosts(summary.hosts() + 1);
-    if (!reporting[id]) hosts_by_problem["no word from the agent"].push_back(host.name());
+    if (!reporting[id]) hosts_by_problem[{"no word from the agent"}].push_back(host.name());
   }
   summary.set_hosts_reporting(std::ranges::count(reporting, true));
   AddProblems(hosts_by_problem, status);
@@ -247,7 +257,7 @@ void DescribeOverruns(OverrunBook& overruns, pb::ClusterStatus& status) {
   HostsByProblem hosts_by_problem;
   for (const auto& [host, count] : overruns.ByHost()) {
     status.set_overruns(status.overruns() + count);
-    hosts_by_problem[fmt::format("holds that have lasted over 5 ms: {}", count)].push_back(host);
+    hosts_by_problem[{fmt::format("holds that have lasted over 5 ms: {}", count)}].push_back(host);
   }
   AddProblems(hosts_by_problem, status);
 }

@@ -79,6 +79,7 @@ TEST(SiteHealth, GroupsHostsByTheirProblem) {
   EXPECT_EQ(status.problems(0).subject(), "hosts h1, h2, h3, h4, h5 and 2 more");
   EXPECT_EQ(fmt::to_string(fmt::join(status.problems(0).hosts(), " ")), "h1 h2 h3 h4 h5 h6 h7");
   EXPECT_EQ(status.problems(1).reason(), "refused: late timers");
+  EXPECT_TRUE(status.problems(1).stops_holds());
 }
 
 TEST(SiteHealth, SaysWhyAHostCannotFollowThreads) {
