@@ -61,7 +61,8 @@ std::optional<Diagnosis> DiagnoseLeases(const MapSources& sources, ServiceId ser
   if (workload->has_budget_ppm() && workload->budget_ppm() == 0) {
     return Diagnosis{
         fmt::format("its source, {}, has it exempt", workload->source()),
-        "Its annotation or its rule says so. The system's namespaces and Ripplemap's own stay exempt.",
+        "Its annotation or its rule says so, or its label budget_of names whose exemption it has kept until "
+        "it is given a budget. The system's namespaces and Ripplemap's own stay exempt.",
         Obstacle::kExempt};
   }
   if (const std::string_view doubt = catalog.WhyUnvouched(service); !doubt.empty()) {
