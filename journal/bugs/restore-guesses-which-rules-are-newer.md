@@ -24,6 +24,7 @@ The entries are in the settings and not in the catalog, since each map has a cop
 Where both sides changed one rule, the one that doesn't allow holds stays.
 
 **What failed.** The first fix gave 0.6.0's settings no descent, and fell back on the catalogs that both lists of earlier ones share. A tester (a model) showed that a stand-in's list lacks the very catalog that it came from, so a change that was undone looked like none. Such settings now take their earlier catalogs for their descent (`AChangeThatWasUndoneBetweenTwoBackupsWithNoDescentStaysUndone`).
+The same tester found that the catalog at which two have parted is soon in no backup. Either side now stands in for its rules, if its hash is the same (`AnOrderThatTouchesNoRuleLeavesThemToTheNewerBackup`).
 
 **Cost.** Up to 64 entries, or 4 KiB, in the settings.
 

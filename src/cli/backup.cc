@@ -85,7 +85,7 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
         reply.files_lost());
   }
   if (!reply.left_out().empty()) {
-    fmt::print("Left out of the catalog, since other entries have their name, address, port or host: {}.\n",
+    fmt::print("Left out of the catalog, since they clash with an entry or a rule of the other one: {}.\n",
                fmt::join(reply.left_out(), ", "));
   }
   if (reply.catalogs_joined()) {

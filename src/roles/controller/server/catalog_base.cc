@@ -75,6 +75,9 @@ CatalogBase FindBase(const CatalogLine& saved, const CatalogLine& present, const
           std::optional(first_of_present)}) {
       if (!base.first && other && HasRulesOf(*shared, *other)) base.first = other;
     }
+    for (const pb::Catalog* either : {&saved.catalog, &present.catalog}) {
+      if (!base.first && HasRulesOf(*shared, *either)) AddRules(*either, base.first.emplace());
+    }
   } else if (saved.settings.origin() != present.settings.origin()) {
     base.first = first_of_present;
     base.guessed = !HadRules(ours, first_of_present);

@@ -304,6 +304,21 @@ TEST(RecoverSettings, AChangeThatWasUndoneBetweenTwoBackupsWithNoDescentStaysUnd
   }
 }
 
+TEST(RecoverSettings, AnOrderThatTouchesNoRuleLeavesThemToTheNewerBackup) {
+  Lineage cluster;
+  cluster.Apply(WithRules("old", /*declared=*/false));
+  cluster.AdoptMany();
+  const Lineage older = cluster;
+  cluster.Apply(WithRules("new", /*declared=*/true));
+  cluster.AdoptMany();
+  const Lineage newer = cluster;
+  cluster.Restore(older, /*catalog_is_lost=*/true);
+  cluster.Apply(WithRules("old", /*declared=*/false, 7001));
+  cluster.Restore(newer);
+  EXPECT_TRUE(HaveSameRules(cluster.catalog(), newer.catalog()));
+  EXPECT_EQ(cluster.catalog().services(0).port(), 7001);
+}
+
 TEST(RecoverSettings, ChangesSinceAnOlderBackupAreJoinedWithTheNewerOnes) {
   Lineage cluster;
   const Lineage older = cluster;
