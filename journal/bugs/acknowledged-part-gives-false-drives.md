@@ -14,6 +14,8 @@ Stored `drives` claims go stale at the upgrade, and are tested again.
 **Cost.** On a pooled connection the next request's answer now counts against the claim, if it comes within the test's reach. That reach was the whole law's and 20 ms more, and a sharp law's faint tail could run for tens of milliseconds.
 So the test now scores no call in the tail below a tenth of the peak, and adds the 20 ms only where it has had to fit an exporter's clock. A service whose clients reuse each connection at once still gets no `drives`. The simulator doesn't model that loss.
 
+In the tester's scene the true edge was then proved, and the false one's test lost its bets and stopped asking for holds after 62 swaps. The script waits for 220, so it gives no verdict.
+
 | Option | Verdict |
 | --- | --- |
 | Tell an acknowledgement by its size or its time | The tester's came after 4 to 18 ms, like any next request |

@@ -111,6 +111,12 @@ void DoubtCallers(pb::MapperState& state) {
   }
 }
 
+void DropQuestions(ClaimKind kind, pb::MapperState& state) {
+  auto& questions = *state.mutable_questions();
+  const auto is_of_kind = [kind](const auto& question) { return KindOf(question.claim()) == kind; };
+  questions.erase(std::remove_if(questions.begin(), questions.end(), is_of_kind), questions.end());
+}
+
 void MakeStale(pb::MapperState::Claim& claim) {
   if (claim.has_removal()) return;
   claim.set_retest_due(true);
@@ -122,9 +128,7 @@ void MakeStale(pb::MapperState::Claim& claim) {
 // Up to release 0.4.0, any message or a connection's end could pass for an answer, and a chain's upper steps
 // had no test of their own. In 0.5.0, one connection's evidence showed the answers of others.
 void DoubtWaits(pb::MapperState& state) {
-  auto& questions = *state.mutable_questions();
-  const auto is_of_wait = [](const auto& question) { return KindOf(question.claim()) == ClaimKind::kWaits; };
-  questions.erase(std::remove_if(questions.begin(), questions.end(), is_of_wait), questions.end());
+  DropQuestions(ClaimKind::kWaits, state);
   for (pb::MapperState::Claim& claim : *state.mutable_claims()) {
     if (KindOf(claim.key()) == ClaimKind::kWaits) MakeStale(claim);
   }
@@ -132,10 +136,11 @@ void DoubtWaits(pb::MapperState& state) {
 }
 
 // Up to release 0.6.0, a declaration made calls of evidence from before it, and most shards missed what
-// contradicted it.
-void DoubtDedicatedCalls(pb::MapperState& state) {
+// contradicted it. And a swap missed the rest of an answer whose first part the client had acknowledged.
+void DoubtDrivesAndTheirCalls(pb::MapperState& state) {
+  DropQuestions(ClaimKind::kDrives, state);
   for (pb::MapperState::Claim& claim : *state.mutable_claims()) {
-    if (claim.edge().has_grounds()) MakeStale(claim);
+    if (claim.edge().has_grounds() || KindOf(claim.key()) == ClaimKind::kDrives) MakeStale(claim);
   }
 }
 
@@ -164,7 +169,7 @@ void DecodeState(std::string_view saved, const Catalog& catalog, pb::MapperState
   if (state.format() <= 2) DoubtClaims(state);
   if (state.format() <= 3) DoubtCallers(state);
   if (state.wait_rules() < kWaitRules) DoubtWaits(state);
-  if (state.dedication_rules() < kDedicationRules) DoubtDedicatedCalls(state);
+  if (state.dedication_rules() < kDedicationRules) DoubtDrivesAndTheirCalls(state);
 }
 
 }  // namespace

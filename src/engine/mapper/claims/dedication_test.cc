@@ -207,9 +207,11 @@ TEST_F(DeclaredCall, IsStaleUntilItIsProvedAgainIfAnEarlierReleaseMadeIt) {
   EXPECT_THAT(EdgesOf(redrawn), testing::Contains("side calls store, stale"));
   Pass(3 * kMinute);
   EXPECT_TRUE(HasCall("side calls store, stale"));
-  EXPECT_TRUE(HasCall("side drives store"));
+  EXPECT_TRUE(HasCall("side drives store, stale"));
+  EXPECT_THAT(briefings_[kApp].settled(), testing::Not(testing::Contains(kDrives)));
   Prove(kDrives);
   Pass(5 * kMinute);
+  EXPECT_TRUE(HasCall("side drives store"));
   EXPECT_TRUE(HasCall());
 }
 
