@@ -80,7 +80,8 @@ void SetAside(const std::string& name, const fs::path& folder) {
   fs::path to = folder / "removed" / name;
   for (int number = 2; fs::exists(to); ++number) to.replace_filename(fmt::format("{}.{}", name, number));
   fs::rename(from, to);
-  fmt::print("Removed {}. Its folder is now {}.\n", name, to.native());
+  fmt::print("Removed {}. Its folder is now {}. Its keys end once this change is rolled out.\n", name,
+             to.native());
 }
 
 void Init(const InitOptions& options) {

@@ -12,6 +12,7 @@
 #include "plumbing/metrics/metrics_server.h"
 #include "plumbing/node/check_ins.h"
 #include "plumbing/node/overdue_waits.h"
+#include "plumbing/node/removed_keys.h"
 #include "plumbing/pki/revocations.h"
 #include "plumbing/rpc/notice_board.h"
 #include "plumbing/tasks/repeater.h"
@@ -42,10 +43,15 @@ Credentials OwnCredentials(const std::filesystem::path& file, const pb::Config& 
 void RequireUnrevoked(const Credentials& credentials) {
   const Holder holder = HolderOf(credentials.certificate).value_or(Holder());
   if (!KnownRevocations().Covers(holder)) return;
-  throw Error(
-      "the certificate of {} {} is revoked; to get a new key, run `ripplemap {}`",
-      RoleName(holder.identity.role), holder.identity.name,
-      holder.identity.role == Role::kAgent ? "join --again TOKEN" : "init --new-key " + holder.identity.name);
+  const std::string& name = holder.identity.name;
+  const std::string cure =
+      holder.identity.role == Role::kAgent
+          ? "to get a new key, run `ripplemap join --again TOKEN`"
+          : fmt::format(
+                "if `init` has removed or moved this node, disable it on this machine; otherwise, to "
+                "get a new key, run `ripplemap init --new-key {}`",
+                name);
+  throw Error("the certificate of {} {} is revoked; {}", RoleName(holder.identity.role), name, cure);
 }
 
 // `told` has the last warnings, which are not repeated.
@@ -92,6 +98,7 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
   AllowManyOpenFiles();
   SetUpLog(config.name(), config.log_level().empty() ? "info" : config.log_level());
   RecallBulletin(config, keyring);
+  KnownRevocations().Add(ReadRemovedKeys(weakly_canonical(absolute(config_file)).parent_path()));
   RequireUnrevoked(credentials);
   PostControllers(config.controllers());
 

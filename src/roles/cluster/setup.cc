@@ -12,8 +12,10 @@
 #include "plumbing/base/file.h"
 #include "plumbing/config/retention.h"
 #include "plumbing/config/yaml.h"
+#include "plumbing/node/removed_keys.h"
 #include "plumbing/pki/authority.h"
 #include "plumbing/pki/token.h"
+#include "roles/cluster/ended_keys.h"
 #include "roles/cluster/layout.h"
 #include "roles/etcd/member/command.h"
 
@@ -26,16 +28,6 @@ constexpr const char* kCatalogName = "catalog.json";
 constexpr const char* kAuthorityKeyName = "authority.key";
 constexpr const char* kEtcdAuthorityKeyName = "etcd-authority.key";
 constexpr const char* kUnlistedName = "unlisted";
-
-// Where a certificate waits between DiscardKeys and its replacement.
-fs::path Discarded(const fs::path& certificate) { return certificate.native() + ".discarded"; }
-
-// The Holder::since of the key that a new certificate in this file replaces, or 0.
-Micros ReplacedKey(const fs::path& file) try {
-  return HolderOf(ReadFile(fs::exists(file) ? file : Discarded(file))).value_or(Holder()).since;
-} catch (const Error&) {
-  return 0;
-}
 
 bool IsDue(const std::string& certificate) {
   return SystemClock().Now() >= ValidityOf(certificate).nearly_spent();
@@ -173,8 +165,8 @@ std::string OwnAddress(const pb::Config& config) {
 struct Inheritance {
   std::set<std::string> arriving;              // the nodes that are new, or have another address or site
   std::map<std::string, Endpoint> moved_from;  // by node
-  std::map<std::string, uint32_t> retention_minutes;  // the longest, by site
-  uint32_t history_days = 0;                          // the longest that is set
+  std::map<std::string, std::vector<pb::CollectorConfig>> collectors;  // by site
+  uint32_t history_days = 0;                                           // the longest that is set
 };
 
 // A move has to be asked for, as nodes without names take each other's when one is left out.
@@ -193,10 +185,7 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder, 
     const pb::Config before = ReadExisting(file);
     if (before.site() != node.site()) inheritance.arriving.insert(node.name());
     inheritance.history_days = std::max(inheritance.history_days, before.controller().history_days());
-    if (before.has_collector()) {
-      uint32_t& longest = inheritance.retention_minutes[before.site()];
-      longest = std::max(longest, RetentionMinutes(before.collector()));
-    }
+    if (before.has_collector()) inheritance.collectors[before.site()].push_back(before.collector());
     if (changes.removed.contains(node.name())) {
       inheritance.arriving.insert(node.name());
       continue;
@@ -216,16 +205,40 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder, 
   return inheritance;
 }
 
+// Otherwise a site whose collectors are replaced one by one would delete what they were told to keep.
+void KeepAsLongAs(const std::vector<pb::CollectorConfig>& others, pb::CollectorConfig& collector) {
+  for (const pb::CollectorConfig& other : others) {
+    if (RetentionMinutes(other) > RetentionMinutes(collector))
+      collector.set_retention_minutes(RetentionMinutes(other));
+    if (MessageRetentionMinutes(other) > MessageRetentionMinutes(collector))
+      collector.set_message_retention_minutes(MessageRetentionMinutes(other));
+  }
+}
+
+// The nodes that keep their keys.
+std::set<std::string> Staying(const pb::Cluster& cluster, const Changes& changes,
+                              const Inheritance& inheritance) {
+  std::set<std::string> names;
+  for (const pb::Cluster::Node& node : cluster.nodes()) {
+    if (!changes.removed.contains(node.name()) && !inheritance.moved_from.contains(node.name()))
+      names.insert(node.name());
+  }
+  return names;
+}
+
 class ClusterWriter {
  public:
-  ClusterWriter(const pb::Cluster& cluster, std::string catalog, const fs::path& folder)
+  ClusterWriter(const pb::Cluster& cluster, std::string catalog, const fs::path& folder,
+                const RevocationList& ended)
       : cluster_(cluster),
         catalog_(std::move(catalog)),
         folder_(folder),
         secrets_(folder / "authority"),
         authority_(OpenAuthority(secrets_, "ripplemap")),
         etcd_authority_(OpenAuthority(secrets_, "ripplemap-etcd")),
-        cluster_id_(OpenClusterId(folder, authority_)) {}
+        cluster_id_(OpenClusterId(folder, authority_)) {
+    ended_.Add(ended);
+  }
 
   void NoteArrivals(const Inheritance& inheritance) {
     for (const std::string& node : inheritance.arriving) changed_.AddArrival(node);
@@ -233,15 +246,11 @@ class ClusterWriter {
 
   void WriteNode(const pb::Cluster::Node& node, const Inheritance& inheritance) {
     pb::Config config = Begin(NodeConfigFile(folder_, node.name()), NewNodeConfig(cluster_, node));
-    // Otherwise a site whose collectors are replaced one by one would delete what they were told to keep.
-    const auto longest = inheritance.retention_minutes.find(node.site());
     if (config.has_collector() && existing_.site() != node.site() &&
-        longest != inheritance.retention_minutes.end() &&
-        longest->second > RetentionMinutes(config.collector())) {
-      config.mutable_collector()->set_retention_minutes(longest->second);
-    }
-    moved_ = inheritance.moved_from.contains(node.name());
-    if (moved_) MoveListeners(inheritance.moved_from.at(node.name()), node, config);
+        inheritance.collectors.contains(node.site()))
+      KeepAsLongAs(inheritance.collectors.at(node.site()), *config.mutable_collector());
+    if (inheritance.moved_from.contains(node.name()))
+      MoveListeners(inheritance.moved_from.at(node.name()), node, config);
     config.set_site(node.site());
     const Identity identity{*ParseRole(node.role()), node.name()};
     if (config.has_etcd()) {
@@ -267,6 +276,7 @@ class ClusterWriter {
         controller.set_history_days(std::max(controller.history_days(), inheritance.history_days));
       SetJoining(node, controller);
     }
+    PutRemovedKeys(config);
     Finish(config);
   }
 
@@ -297,7 +307,6 @@ class ClusterWriter {
     current_ = file.parent_path();
     CreatePrivateFolder(current_);
     existing_.Clear();
-    moved_ = false;
     if (!fs::exists(file)) return fresh;
     existing_ = ReadExisting(file);
     return existing_;
@@ -312,6 +321,16 @@ class ClusterWriter {
     joining.set_authority_key(Put(kAuthorityKeyName, authority_.key(), kSecretFile));
     joining.set_etcd_authority_key(Put(kEtcdAuthorityKeyName, etcd_authority_.key(), kSecretFile));
     if (!controller.has_joining()) *controller.mutable_joining() = joining;
+  }
+
+  // The controllers tell all other nodes. etcd's members can't wait for that, since controllers need them.
+  void PutRemovedKeys(const pb::Config& config) {
+    RevocationList keys;
+    for (const pb::Revocation& key : ended_.List()) {
+      if (config.has_controller() || (config.has_etcd() && key.role() == RoleName(Role::kEtcd)))
+        *keys.Add() = key;
+    }
+    if (!keys.empty()) Put(kRemovedKeysName, FormatRemovedKeys(keys));
   }
 
   void KeepClusterId(pb::Config& config) const {
@@ -348,10 +367,14 @@ class ClusterWriter {
     files.set_certificate(prefix + "certificate.pem");
     files.set_key(prefix + "key.pem");
     const fs::path trusted = current_ / files.authority();
-    if (moved_ || !fs::exists(current_ / files.certificate()) || !fs::exists(trusted) ||
+    const Micros present = HolderAt(current_ / files.certificate()).since;
+    const Micros ended = ended_.Through(RoleName(identity.role), identity.name);
+    const bool has_ended = present != 0 && present <= ended;
+    // Its old key stops working as the others are restarted, so it goes first.
+    if (has_ended) changed_.AddArrival(identity.name);
+    if (has_ended || !fs::exists(current_ / files.certificate()) || !fs::exists(trusted) ||
         ReadFile(trusted) != authority.certificate() || IsDue(ReadFile(current_ / files.certificate()))) {
-      const Credentials credentials =
-          authority.Issue(identity, hosts, lifetime, ReplacedKey(current_ / files.certificate()));
+      const Credentials credentials = authority.Issue(identity, hosts, lifetime, std::max(present, ended));
       Put(files.key(), credentials.key, kSecretFile);
       Put(files.certificate(), credentials.certificate);
       Put(files.authority(), credentials.authority);
@@ -369,7 +392,7 @@ class ClusterWriter {
   const std::string cluster_id_;
   fs::path current_;
   pb::Config existing_;
-  bool moved_ = false;  // the current node's certificates have its old address
+  Revocations ended_;  // the keys of removed nodes, and those that moved nodes had at their old addresses
   ChangedFolders changed_{folder_};
 };
 
@@ -383,9 +406,10 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
 
   CreatePrivateFolder(folder / "authority");
   const Descriptor lock = LockFolder(folder / "authority");
+  const RevocationList ended = EndKeys(folder, Staying(cluster, changes, inheritance));
   prepare();
   const std::string catalog_text = FormatCatalog(catalog, CatalogFormat::kJson);
-  ClusterWriter writer(cluster, catalog_text, folder);
+  ClusterWriter writer(cluster, catalog_text, folder, ended);
   writer.NoteArrivals(inheritance);
   for (const pb::Cluster::Node& node : cluster.nodes()) writer.WriteNode(node, inheritance);
   for (const pb::Catalog::Host& host : catalog.hosts()) {
@@ -406,7 +430,7 @@ void DiscardKeys(const fs::path& folder, const std::string& name) {
   }
   if (found.empty()) throw Error("--new-key: {} has no node, agent or client {:?}", folder.native(), name);
   if (found.size() > 1) throw Error("--new-key: {0} has several folders, so name one, as in nodes/{0}", name);
-  for (const std::string prefix : {"", "etcd-", "page-"}) {
+  for (const std::string prefix : kKeyPrefixes) {
     const fs::path file = found[0] / (prefix + "certificate.pem");
     if (fs::exists(file)) fs::rename(file, Discarded(file));
   }

@@ -1,7 +1,7 @@
 // A cluster's folder, as `ripplemap init` writes it:
 //   cluster.yaml       where the nodes live
-//   authority/         the keys that sign certificates, the API's tokens, and the cluster's ID
-//   nodes/NAME/  agents/HOST/  clients/reader/  clients/operator/
+//   authority/         the keys that sign certificates, the API's tokens, the cluster's ID, and the removed
+//   keys nodes/NAME/  agents/HOST/  clients/reader/  clients/operator/
 // Each of the last four holds config.yaml and all that it names, and works from any place.
 #pragma once
 
@@ -23,9 +23,10 @@ struct Changes {
 };
 
 // Writes the folder, or brings it up to date: keys, and settings edited in the configs, are kept.
-// Returns the folders whose content changed, also in earlier
-// runs that failed, in an order to restart them in. Throws Error; a bad description changes nothing.
-// `prepare` is called once the description has passed, before anything is written.
+// The keys of nodes that have left or moved are revoked once the folders are rolled out.
+// Returns the folders whose content changed, also in earlier runs that failed, in an order to restart them
+// in. Throws Error; a bad description changes nothing. `prepare` is called once the description has passed,
+// before anything is written.
 std::vector<std::filesystem::path> WriteCluster(
     pb::Cluster cluster, const pb::Catalog& catalog, const std::filesystem::path& folder,
     const Changes& changes = {}, const std::function<void()>& prepare = [] {});

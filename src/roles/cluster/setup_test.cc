@@ -8,6 +8,7 @@
 #include "plumbing/base/testing.h"
 #include "plumbing/config/config.h"
 #include "plumbing/config/yaml.h"
+#include "plumbing/node/removed_keys.h"
 #include "plumbing/pki/authority.h"
 #include "roles/cluster/layout.h"
 
@@ -53,6 +54,18 @@ class ClusterFolder : public testing::Test {
     WriteFile(file, ToYaml(config));
   }
   std::vector<fs::path> Write() const { return WriteCluster(cluster_, catalog_, folder_.path()); }
+
+  fs::path FolderOf(const std::string& node) const {
+    return NodeConfigFile(folder_.path(), node).parent_path();
+  }
+  Holder KeyOf(const std::string& node, const std::string& prefix = "") const {
+    return HolderOf(ReadFile(FolderOf(node) / (prefix + "certificate.pem"))).value_or(Holder());
+  }
+  bool Refuses(const std::string& node, const Holder& key) const {
+    Revocations revoked;
+    revoked.Add(ReadRemovedKeys(FolderOf(node)));
+    return revoked.Covers(key);
+  }
 
   TemporaryFolder folder_;
   pb::Cluster cluster_;
@@ -265,6 +278,68 @@ TEST_F(ClusterFolder, ANewNodeMayTakeARemovedOnesNameAtAnotherAddress) {
   WriteCluster(cluster_, catalog_, folder_.path(), {.removed = {"collector-3"}},
                [&] { fs::remove_all(file.parent_path()); });
   EXPECT_THAT(LoadConfig(file).listen(), testing::StartsWith("10.0.0.4:"));
+}
+
+TEST_F(ClusterFolder, ARemovedNodesKeysEndAndItsSuccessorsAreGoodWhateverTheClock) {
+  Add("etcd", "east", "10.0.0.3");
+  Write();
+  const Holder old{{Role::kEtcd, "etcd-2"}, SystemClock().Now() + kHour};
+  WriteFile(FolderOf("etcd-2") / "etcd-certificate.pem",
+            Authority().Certify(old, KeyRequest(NewKey()), kDay));
+  cluster_.mutable_nodes()->RemoveLast();
+  WriteCluster(cluster_, catalog_, folder_.path(), {.removed = {"etcd-2"}},
+               [&] { fs::remove_all(FolderOf("etcd-2")); });
+  Add("etcd", "east", "10.0.0.4");
+  Write();
+  for (const char* node : {"etcd-1", "etcd-2", "controller-1"}) {
+    EXPECT_TRUE(Refuses(node, old)) << node;
+    EXPECT_FALSE(Refuses(node, KeyOf("etcd-2", "etcd-"))) << node;
+  }
+  EXPECT_THAT(Write(), testing::IsEmpty());
+}
+
+TEST_F(ClusterFolder, AMoveEndsAllTheKeysAtTheOldAddress) {
+  Write();
+  const Holder old[] = {KeyOf("controller-1"), KeyOf("controller-1", "etcd-")};
+  cluster_.mutable_nodes(2)->set_address("10.0.0.4");
+  WriteCluster(cluster_, catalog_, folder_.path(), {.moving = {"controller-1"}});
+  for (const Holder& key : old) EXPECT_TRUE(Refuses("controller-1", key));
+  for (const char* prefix : {"", "etcd-"})
+    EXPECT_FALSE(Refuses("controller-1", KeyOf("controller-1", prefix)));
+}
+
+TEST_F(ClusterFolder, ANodeThatWasLeftOutOfTheDescriptionComesBackWithANewKey) {
+  Add("detector", "east", "10.0.0.3");
+  Write();
+  const Holder old = KeyOf("detector-2");
+  cluster_.mutable_nodes()->RemoveLast();
+  Write();
+  EXPECT_TRUE(Refuses("controller-1", old));
+  Add("detector", "east", "10.0.0.3");
+  EXPECT_EQ(Write().front(), FolderOf("detector-2"));
+  EXPECT_FALSE(Refuses("controller-1", KeyOf("detector-2")));
+}
+
+TEST_F(ClusterFolder, WhatAnEarlierReleaseRemovedEndsUnlessItIsBackInUse) {
+  Write();
+  const Holder old = KeyOf("collector-1");
+  fs::create_directory(folder_.path() / "removed");
+  fs::rename(FolderOf("collector-1"), folder_.path() / "removed/collector-1");
+  fs::copy(FolderOf("collector-2"), folder_.path() / "removed/collector-2");
+  const Holder back = KeyOf("collector-2");
+  Write();
+  EXPECT_TRUE(Refuses("controller-1", old));
+  EXPECT_FALSE(Refuses("controller-1", KeyOf("collector-1")));
+  EXPECT_FALSE(Refuses("controller-1", back));
+}
+
+TEST_F(ClusterFolder, ANewCollectorKeepsMessagesAsLongAsAnyOfItsSite) {
+  Write();
+  Edit(NodeConfigFile(folder_.path(), "collector-2"), "collector: {message_retention_minutes: 600}");
+  Add("collector", "east", "10.0.0.9");
+  Write();
+  EXPECT_EQ(LoadConfig(NodeConfigFile(folder_.path(), "collector-6")).collector().message_retention_minutes(),
+            600);
 }
 
 TEST_F(ClusterFolder, AMovedNodeKeepsItsEditedSettings) {

@@ -51,8 +51,7 @@ Collector::Options OptionsFrom(const Node& node) {
   options.peers.erase(std::ranges::find(options.peers, config.name(), &CollectorLink::name));
   const pb::CollectorConfig& own = config.collector();
   options.retention = RetentionMinutes(own) * kMinute;
-  if (own.message_retention_minutes() > 0)
-    options.message_retention = own.message_retention_minutes() * kMinute;
+  options.message_retention = MessageRetentionMinutes(own) * kMinute;
   if (own.max_mib() > 0) options.max_bytes = uint64_t{own.max_mib()} * kMebibyte;
   if (own.restore_after_seconds() > 0) options.restore_after = own.restore_after_seconds() * kSecond;
   return options;
