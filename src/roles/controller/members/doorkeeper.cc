@@ -96,8 +96,8 @@ pb::JoinToken Doorkeeper::Invite(const pb::InviteRequest& request) {
   invitation.set_expires_us(hooks_.now() + request.lifetime_us());
   *invitation.mutable_hosts() = request.hosts();
   if (request.hosts().empty()) {
-    invitation.set_site_limit(HostKeys::CountJoined(hooks_.catalog()->data(), site) +
-                              (request.limit() != 0 ? request.limit() : kDefaultTokenLimit));
+    HostKeys::Limit(request.limit() != 0 ? request.limit() : kDefaultTokenLimit, hooks_.catalog()->data(),
+                    invitation);
   }
   for (const pb::Peer& controller : config_.controllers()) token.add_controllers(controller.join_address());
   token.set_invitation(invitation.SerializeAsString());

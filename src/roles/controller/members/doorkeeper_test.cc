@@ -136,6 +136,23 @@ TEST_F(Door, ATokenAddsOnlySoManyHosts) {
   EXPECT_ANY_THROW(Join(next, "still-more"));
 }
 
+TEST_F(Door, ARemovedHostsNameIsNoFreePlace) {
+  for (const char* name : {"old-1", "old-2", "old-west", "rebuilt"}) {
+    Join(Invite(), name);
+    Revoke(name);
+  }
+  for (int i = 0; i < 3; ++i) catalog_.mutable_hosts(i)->set_retired(true);
+  catalog_.mutable_hosts(2)->set_site("west");
+  pb::InviteRequest request;
+  request.set_lifetime_us(kHour);
+  request.set_limit(1);
+  const pb::JoinToken token = door_->Invite(request);
+  Join(token, "old-1");
+  for (const char* name : {"old-2", "old-west", "new"})
+    EXPECT_THAT([&] { Join(token, name); }, FailsWith("used up"));
+  Join(token, "rebuilt");  // the site has it already
+}
+
 TEST_F(Door, OfACrowdThatWantsOneNameOneGetsIt) {
   const pb::JoinToken token = Invite();
   std::atomic<int> refused = 0;

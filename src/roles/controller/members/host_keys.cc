@@ -25,6 +25,30 @@ bool IsPlain(const pb::Catalog::Host& host) {
   return host.source().empty() || host.source() == kAgentsSource;
 }
 
+// How many hosts of a site a token has admitted.
+struct Joined {
+  uint64_t ever = 0;
+  uint64_t present = 0;  // those that are not retired
+};
+
+Joined CountJoined(const pb::Catalog& catalog, const std::string& site) {
+  Joined joined;
+  for (const pb::Catalog::Host& host : catalog.hosts()) {
+    if (host.site() != site || !HostKeys::HasJoined(host)) continue;
+    ++joined.ever;
+    if (!host.retired()) ++joined.present;
+  }
+  return joined;
+}
+
+void RequireUnspent(const pb::Invitation& invitation, const pb::Catalog& catalog) {
+  const Joined joined = CountJoined(catalog, invitation.site());
+  const auto has_reached = [](uint64_t count, uint64_t limit) { return limit != 0 && count >= limit; };
+  if (has_reached(joined.ever, invitation.site_limit()) ||
+      has_reached(joined.present, invitation.present_limit()))
+    throw Error("the token is used up; make a new one with `ripplemap token`, perhaps with a higher --limit");
+}
+
 }  // namespace
 
 Micros HostKeys::RevokedThrough(const std::string& host) const {
@@ -62,9 +86,10 @@ bool HostKeys::HasJoined(const pb::Catalog::Host& host) {
   return !host.key().empty() && host.key().find(kNeverJoined) == std::string::npos;
 }
 
-uint64_t HostKeys::CountJoined(const pb::Catalog& catalog, const std::string& site) {
-  return std::ranges::count_if(
-      catalog.hosts(), [&](const pb::Catalog::Host& host) { return host.site() == site && HasJoined(host); });
+void HostKeys::Limit(uint32_t gain, const pb::Catalog& catalog, pb::Invitation& invitation) {
+  const Joined joined = CountJoined(catalog, invitation.site());
+  invitation.set_site_limit(joined.ever + gain);
+  invitation.set_present_limit(joined.present + gain);
 }
 
 void HostKeys::RequireVacant(const pb::Catalog::Host& host, const pb::Invitation& invitation) const {
@@ -91,10 +116,9 @@ bool HostKeys::Admit(const pb::Invitation& invitation, const Holder& holder, con
     // Whoever stole the key may have the token with which it joined.
     if (invitation.made_us() <= std::max(RevokedThrough(name), revoked_.Through(kTokens, name)))
       throw Error("{} was revoked after this token was made; make a new token", name);
+    // A host that only changes its key is no gain.
+    if (is_new || found->retired() || found->site() != invitation.site()) RequireUnspent(invitation, catalog);
   }
-  if (is_new && invitation.site_limit() != 0 &&
-      CountJoined(catalog, invitation.site()) >= invitation.site_limit())
-    throw Error("the token is used up; make a new one with `ripplemap token`, perhaps with a higher --limit");
   if (is_listed && found->site() != invitation.site())
     throw Error("the catalog has {} in site {:?}, but the token is for {:?}", name, found->site(),
                 invitation.site());

@@ -31,8 +31,8 @@ class HostKeys {
   void Note(const Holder& holder, const std::string& key, pb::Catalog::Host& host) const;
   // Whether a token has ever admitted it.
   static bool HasJoined(const pb::Catalog::Host& host);
-  // How many hosts of the site a token has ever admitted.
-  static uint64_t CountJoined(const pb::Catalog& catalog, const std::string& site);
+  // Has the invitation end once its site has gained so many hosts, under new names or under earlier ones.
+  static void Limit(uint32_t gain, const pb::Catalog& catalog, pb::Invitation& invitation);
 
   // Gives the name to that key, or throws Error. Returns whether the catalog lists the host.
   bool Admit(const pb::Invitation& invitation, const Holder& holder, const std::string& key,
