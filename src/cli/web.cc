@@ -3,11 +3,17 @@
 #include "cli/list_options.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/stop_signal.h"
+#include "plumbing/config/config.h"
+#include "plumbing/node/renewals.h"
 #include "plumbing/pki/token.h"
+#include "plumbing/tasks/repeater.h"
 #include "questions/api/server.h"
+#include "questions/client/control_client.h"
 
 namespace ripplemap {
 namespace {
+
+constexpr Micros kRenewalPause = 5 * kSecond;
 
 struct Options {
   MapSource source;
@@ -27,8 +33,15 @@ void RunWeb(const Options& options) {
     serving.tls = Credentials{.certificate = ReadFile(options.certificate), .key = ReadFile(options.key)};
   const std::string token = NewToken();
   (options.operate ? serving.operator_token : serving.reader_token) = token;
-  const std::unique_ptr<Control> control = options.source.Open();
+  const std::unique_ptr<Control> control =
+      serving.live ? ConnectToCluster(options.source.config, /*follows_files=*/true) : options.source.Open();
   const std::stop_token stop = StopOnSignal();
+  // Other commands renew the certificate as they start, but this one may outlast it.
+  std::optional<Repeater> renewer;
+  if (serving.live) {
+    renewer.emplace(kRenewalPause, [config = LoadClientConfig(options.source.config)](
+                                       const std::stop_token&) { RenewInPlace(config); });
+  }
   const api::Server server(*control, serving);
   std::cout << fmt::format("{}/#token={}", server.url(), token) << std::endl;
   WaitForStop(stop);

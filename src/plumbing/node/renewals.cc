@@ -13,6 +13,11 @@
 #include "proto/membership.grpc.pb.h"
 
 namespace ripplemap {
+namespace {
+
+std::string AsGivenFile(const pb::Config& config) { return config.tls().authority() + ".as-given"; }
+
+}  // namespace
 
 bool IsUsableRenewal(const std::string& renewal, const std::string& certificate) {
   return IsRenewalOf(renewal, certificate) && ValidityOf(renewal).begins() <= SystemClock().Now();
@@ -53,6 +58,11 @@ void RecallRenewals(const pb::Config& config, Keyring& keyring) {
     }
 }
 
+std::string AuthorityAsGiven(const pb::Config& config, const std::string& present) {
+  const std::optional<std::string> given = ReadIfPresent(AsGivenFile(config));
+  return given && IsRenewalOf(present, *given) ? *given : present;
+}
+
 void RenewInPlace(const pb::Config& config) {
   for (const std::string& file : {config.tls().authority(), config.tls().certificate()}) {
     const std::string certificate = ReadFile(file);
@@ -67,6 +77,8 @@ void RenewInPlace(const pb::Config& config) {
         pb::Membership::Stub stub(Dial(controller, Role::kController, LoadCredentials(config.tls())));
         CheckRpc(stub.CheckIn(Within(kSecond).get(), request, &reply), controller.name());
         if (reply.renewed().empty() || !IsUsableRenewal(reply.renewed(0), certificate)) continue;
+        if (file == config.tls().authority())
+          WriteFileDurably(AsGivenFile(config), AuthorityAsGiven(config, certificate));
         WriteFileDurably(file, reply.renewed(0));
         break;
       } catch (const Error& error) {

@@ -35,5 +35,7 @@ void RecallRenewals(const pb::Config& config, Keyring& keyring);
 
 // For a command, which has no data folder: replaces its own files once they are half spent, if it can.
 void RenewInPlace(const pb::Config& config);
+// The authority's certificate as it was before RenewInPlace first renewed it. The cluster is known by that.
+std::string AuthorityAsGiven(const pb::Config& config, const std::string& present);
 
 }  // namespace ripplemap

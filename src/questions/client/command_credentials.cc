@@ -31,7 +31,8 @@ void SaveNotices(const DurableFile& file) try {
 }  // namespace
 
 fs::path StateFile(const pb::Config& config, const Credentials& credentials, std::string_view kind) {
-  const std::string name = fmt::format("ripplemap/{}.{}", ClusterId(config, credentials), kind);
+  const std::string id = ClusterId(config, {.authority = AuthorityAsGiven(config, credentials.authority)});
+  const std::string name = fmt::format("ripplemap/{}.{}", id, kind);
   if (const char* state = secure_getenv("XDG_STATE_HOME")) return fs::path(state) / name;
   if (const char* home = secure_getenv("HOME")) return fs::path(home) / ".local/state" / name;
   return {};

@@ -258,9 +258,11 @@ uint32_t HighestVersionSeen(const pb::Config& config, const Credentials& credent
   return HighestVersion(StateFile(config, credentials, "version")).Get();
 }
 
-std::unique_ptr<ClusterClient> ConnectToCluster(const std::string& config_file) {
+std::unique_ptr<ClusterClient> ConnectToCluster(const std::string& config_file, bool follows_files) {
   const pb::Config config = LoadClientConfig(config_file);
-  const Credentials credentials = CommandCredentials(config);
+  Credentials credentials = CommandCredentials(config);
+  const pb::TlsFiles& files = config.tls();
+  if (follows_files) credentials.followed = {files.authority(), files.certificate(), files.key()};
   return ConnectToControllers(
       config, credentials,
       {.patience = kCommandPatience, .highest_version_file = StateFile(config, credentials, "version")});

@@ -32,8 +32,9 @@ std::unique_ptr<ClusterClient> ConnectToControllers(const pb::Config& config, co
                                                     const ClientOptions& options = {});
 
 // The same for a command, from its --config option (see LoadClientConfig). It waits out a short outage, and
-// keeps the highest version under $XDG_STATE_HOME/ripplemap.
-std::unique_ptr<ClusterClient> ConnectToCluster(const std::string& config_file);
+// keeps the highest version under $XDG_STATE_HOME/ripplemap. With `follows_files`, each new connection takes
+// the certificates that the config's files have by then.
+std::unique_ptr<ClusterClient> ConnectToCluster(const std::string& config_file, bool follows_files = false);
 
 // By this user's commands, or 0.
 uint32_t HighestVersionSeen(const pb::Config& config, const Credentials& credentials);
