@@ -97,6 +97,24 @@ class Deployment:
             run("rm", "-r", f"/var/lib/ripplemap/{host}/{name}", f"/etc/netns/{host}/ripplemap/{name}")
             self._serve(host, name, self._folder / "nodes" / name, "ripplemap")
 
+    def stop(self, host: str, name: str) -> None:
+        self.nodes[host, name].terminate()
+        self.nodes[host, name].wait()
+
+    def restart(self, host: str, name: str) -> None:
+        """Starts a node with the folder that `init` now has for it, and with its data."""
+        if (host, name) in self.nodes:
+            self.stop(host, name)
+            shutil.rmtree(Path("/etc/netns", host, "ripplemap", name))
+        self._serve(host, name, self._folder / "nodes" / name, "ripplemap")
+
+    def change(self, spare: str, *options: str) -> None:
+        """Runs `init`, and restarts the nodes that it lists. Those that don't run start on `spare`."""
+        listed = run("ripplemap", "init", "--out", self._folder, *options)
+        hosts = {name: host for (host, name), node in self.nodes.items() if node.poll() is None}
+        for name in re.findall(r"^  \S+/nodes/(\S+)$", listed, re.MULTILINE):
+            self.restart(hosts.get(name, spare), name)
+
     def ask(self, *arguments: str) -> Any:
         return json.loads(self.command(*arguments, "--format=json"))
 

@@ -14,7 +14,7 @@ from typing import Any
 
 from deployment import MACHINES, SITE, Deployment, install
 from lab import BIN_DIR
-from network import Network, Process
+from network import CONTAINER_ADDRESS, Network, Process
 from progress import blame_stalls_or_fail
 from sandbox import enter_sandbox, run
 from stack import SOURCE
@@ -22,6 +22,7 @@ from stack import SOURCE
 RELAY = [sys.executable, "-B", SOURCE / "apps/relay.py"]
 CLUSTER = Path("/run/ripplemap-cluster")
 PATIENCE_S = 120
+SPARE = "spare"  # a machine for new nodes
 
 
 class Estate:
@@ -136,6 +137,60 @@ def without_joining() -> None:
     estate.wait_for("the other goes on", lambda: estate.reporting() == 1)
 
 
+def containers_without_joining() -> None:
+    estate = Estate(["data", "users"], joining=False)
+    network, cluster = estate.network, estate.cluster
+    network.add_container("data", "cache", published_port=5002, port=6379)
+    network.start_container("data", "cache", *RELAY, ":6379")
+    network.start("data", "pay", *RELAY, ":5001")
+    data = network.addresses["data"]
+    network.start("users", "users", *RELAY, "-", f"{data}:5001", f"{data}:5002")
+    catalog = json.loads(Path("/run/catalog.json").read_text())
+    catalog["services"] = [{"name": "cache", "port": 5002, "hosts": ["data"]}]
+    catalog["adopt"] = [{"unit": "pay"}]
+    Path("/run/catalog.json").write_text(json.dumps(catalog))
+    cluster.command("catalog", "apply", "/run/catalog.json")
+    estate.wait_for("a rule adopts", lambda: '"pay"' in json.dumps(estate.map()["catalog"]["services"]))
+    ask = "perimeter cache --accept young --deny-doubts all --format nftables"
+    rules = functools.partial(estate.attempt, CLUSTER / "clients/operator", ask)
+    estate.wait_for("the container's address is guarded", lambda: f"daddr {CONTAINER_ADDRESS}" in rules())
+
+
+def removed_nodes() -> None:
+    """A machine is removed and replaced, and then boots again with its old folders."""
+    estate = Estate([SPARE])
+    cluster, old = estate.cluster, MACHINES[2]
+    names = ["etcd-3", "controller-3"]
+    for name in names:
+        cluster.stop(old, name)
+    place = f"{SITE}={estate.network.addresses[SPARE]}"
+    cluster.change(SPARE, "--remove", ",".join(names), "--etcd", place, "--controller", place)
+    estate.wait_for("its keys are revoked", lambda: all(name in cluster.command("revoke") for name in names))
+    for name in names:
+        serve = ["ripplemap", "serve", f"/etc/ripplemap/{name}/config.yaml"]
+        booted = estate.network.start(old, "old-" + name, "env", f"STATE_DIRECTORY=/run/old-{name}", *serve)
+        assert booted.wait(PATIENCE_S) == 1
+        assert "`init` has removed" in estate.network.log_of(old, "old-" + name).read_text()
+    cluster.stop(MACHINES[0], "etcd-1")
+    cluster.stop(MACHINES[0], "controller-1")
+    cluster.command("pause")
+
+
+def replaced_collectors() -> None:
+    """A joined agent runs on while its whole list of collectors becomes wrong."""
+    estate = Estate(["web"])
+    estate.join("web", estate.token())
+    estate.wait_for("it reports", lambda: estate.reporting() == 1)
+    description = CLUSTER / "cluster.yaml"
+    description.write_text(description.read_text().replace("7420", "7520"))
+    estate.cluster.change("", "--move", "collector-1,collector-2,collector-3")
+    began = time.monotonic()
+    log = estate.network.log_of("web", "agent")
+    estate.wait_for("it hears of them", lambda: "new list of collectors" in log.read_text(), began)
+    connections = functools.partial(estate.network.run, "web", "ss", "-Htn", "state", "established")
+    estate.wait_for("it reports to them", lambda: ":7520" in connections() and estate.reporting() == 1)
+
+
 def lost_disks() -> None:
     estate = Estate([])
     old, new = Path("/run/old-operator"), CLUSTER / "clients/operator"
@@ -186,6 +241,9 @@ def restored() -> None:
 
 def renewal() -> None:
     estate = Estate(["web", "late"], {"certificate_seconds": 60})
+    page = ["ripplemap", "web", "--listen=127.0.0.1:8080", f"--config={CLUSTER}/clients/reader/config.yaml"]
+    estate.network.start("late", "page", *page)
+    link = Path(shutil.move(estate.network.log_of("late", "page"), "/run/page.log"))
     agent = estate.join("web", estate.token())
     estate.wait_for("it reports", lambda: estate.reporting() == 1)
     first = Path("/etc/netns/web/ripplemap/agent/certificate.pem")
@@ -209,6 +267,13 @@ def renewal() -> None:
     for host in ("web", "late"):
         estate.join(host, estate.token())
     estate.wait_for("it starts again with its renewal, and another joins", lambda: estate.reporting() == 2)
+
+    for number, machine in enumerate(MACHINES, start=1):
+        estate.cluster.restart(machine, f"controller-{number}")
+    bearer = "Authorization: Bearer " + link.read_text().split("#token=")[1].split()[0]
+    ask = f"curl -s --noproxy '*' -H '{bearer}' http://127.0.0.1:8080/api/v1/status || true"
+    answer = functools.partial(estate.network.run, "late", "sh", "-c", ask)
+    estate.wait_for("`web` connects again with its renewal", lambda: "hosts_reporting" in answer())
 
 
 def adoption() -> None:

@@ -24,6 +24,15 @@ class JoiningTest(unittest.TestCase):
     def test_agents_and_etcd_members_hear_of_revocations_with_joining_off(self) -> None:
         play("without_joining")
 
+    def test_rules_adopt_and_containers_are_guarded_with_joining_off(self) -> None:
+        play("containers_without_joining")
+
+    def test_a_removed_node_that_boots_again_is_refused_beside_its_namesake(self) -> None:
+        play("removed_nodes")
+
+    def test_a_joined_agent_follows_its_collectors_without_a_restart(self) -> None:
+        play("replaced_collectors")
+
     def test_a_revocation_outlasts_the_disks_of_all_but_the_detectors(self) -> None:
         play("lost_disks")
 

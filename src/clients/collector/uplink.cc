@@ -65,7 +65,7 @@ class Uplink::Sender {
         spans_(acknowledged),
         first_fence_(first_fence) {
     if (collectors.empty()) throw Error("{} has no collectors to report to", host);
-    for (const size_t position : RankCollectors(collectors, host)) ranked_.push_back(collectors[position]);
+    Rank(std::move(collectors));
   }
 
   // Returns false once stopped.
@@ -98,6 +98,13 @@ class Uplink::Sender {
     Pump();
   }
 
+  void SetCollectors(CollectorSet collectors) {
+    if (stopped_) return;
+    Rank(std::move(collectors));
+    rank_ = failures_ = 0;
+    Connect();
+  }
+
   void SetHealth(pb::AgentHealth health) {
     health_ = std::move(health);
     health_sent_ = false;
@@ -113,6 +120,12 @@ class Uplink::Sender {
     SpanId span = 0;
     Micros given_at = 0;
   };
+
+  void Rank(CollectorSet collectors) {
+    ranked_.clear();
+    for (const size_t position : RankCollectors(collectors, host))
+      ranked_.push_back(std::move(collectors[position]));
+  }
 
   void Connect() {
     Close(stream_);
@@ -322,6 +335,10 @@ void Uplink::Send(std::string batch) {
   sender_->loop.Post([sender = sender_, bytes = std::move(batch), span = piece.span, now = Now()]() mutable {
     sender->Add(std::move(bytes), span, now);
   });
+}
+
+void Uplink::SetCollectors(CollectorSet collectors) {
+  sender_->loop.Post([sender = sender_, links = std::move(collectors)] { sender->SetCollectors(links); });
 }
 
 void Uplink::SetHealth(pb::AgentHealth health) {

@@ -23,6 +23,7 @@ class Uplink {
   // Collectors end a stream that has more unacknowledged messages, or a longer one.
   static constexpr size_t kWindow = 8;
   static constexpr size_t kMaxMessageBytes = 4 << 20;
+  static constexpr size_t kMaxHealthBytes = 256 << 10;
 
   // Each span from `first` to `end` - 1 has an acknowledged batch.
   struct Spans {
@@ -58,6 +59,8 @@ class Uplink {
 
   // Throws Error unless `batch` is an intact batch of this host.
   void Send(std::string batch);
+  // Moves to the best of these, which must not be empty. Nothing that is unacknowledged is lost.
+  void SetCollectors(CollectorSet collectors);
   // Goes out with the next message.
   void SetHealth(pb::AgentHealth health);
   size_t unacknowledged_bytes() const;

@@ -125,6 +125,18 @@ TEST_F(UplinkTest, LeavesADeadCollectorHoweverLongTheBacklogElsewhere) {
   EXPECT_TRUE(Eventually([&] { return choice(1).batches + choice(2).batches > 0; }));
 }
 
+TEST_F(UplinkTest, TakesWhatIsUnacknowledgedToItsNewCollectors) {
+  SendOneBatch(State::kRefusing);
+  const Identity identity{Role::kCollector, "new"};
+  servers_[3].emplace("127.0.0.1:0", authority_.Issue(identity),
+                      std::vector<grpc::Service*>{&collectors_[3]});
+  uplink_->SetCollectors(
+      {{.name = identity.name,
+        .channel = Dial(servers_[3]->address(), identity, authority_.Issue({Role::kAgent, "h0"}), kMinute)}});
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_GE(collectors_[3].batches, 1);
+}
+
 TEST_F(UplinkTest, SparesCollectorsThatRefuse) {
   SendOneBatch(State::kRefusing);
   ASSERT_TRUE(Eventually([&] { return choice(2).heartbeats >= 3; }));

@@ -56,6 +56,8 @@ pb::Bulletin ReadBulletin(const pb::Config& config, const std::string& authority
   return bulletin;
 }
 
+bool AreAlike(const pb::Peer& a, const pb::Peer& b) { return a.SerializeAsString() == b.SerializeAsString(); }
+
 pb::Bulletin NodesIn(const pb::Config& config) {
   pb::Bulletin nodes;
   *nodes.mutable_controllers() = config.controllers();
@@ -89,6 +91,7 @@ CheckIns::CheckIns(const pb::Config& config, Keyring& keyring, std::stop_source 
       nodes_(NodesIn(config)),
       controller_(absl::Uniform<uint32_t>(absl::BitGen())),
       adopts_(config.agent().joined()),
+      relays_host_(!config.agent().joined() && config.controllers().empty()),
       thread_(config.has_agent() ? kAgentsCheckInPeriod : kServersCheckInPeriod,
               [this](const std::stop_token& stop) { Step(stop); }) {}
 
@@ -104,9 +107,22 @@ void CheckIns::ForgetHost() {
   host_.reset();
 }
 
+std::optional<pb::HostSurvey> CheckIns::HostToRelay() const {
+  const absl::MutexLock lock(&mutex_);
+  return relays_host_ ? host_ : std::nullopt;
+}
+
+std::optional<Peers> CheckIns::TakeCollectors() {
+  const absl::MutexLock lock(&mutex_);
+  return std::exchange(new_collectors_, std::nullopt);
+}
+
 void CheckIns::Step(const std::stop_token& stop) {
   const bool answered = CallAny(stop);
-  if (!answered || ++steps_ % kStepsPerSecondOpinion == 0) AskNeighbours(stop);
+  relays_host_ = !answered && !config_.agent().joined();
+  // A controller may have answered itself, and the nodes of a removed site may all have called that one.
+  const bool is_first_of_controller = config_.has_controller() && steps_ == 0;
+  if (!answered || ++steps_ % kStepsPerSecondOpinion == 0 || is_first_of_controller) AskNeighbours(stop);
   if (answered) neighbours_.clear();
   if (KnownRevocations().Covers(HolderOf(credentials_.certificate).value_or(Holder())))
     revoked_.request_stop();
@@ -166,11 +182,7 @@ void CheckIns::Call(const pb::Peer& controller, const std::stop_token& stop) {
   adopts_ = reply.adopts();
   bulletin_ = reply.bulletin_digest();
   KnownRevocations().Add(reply.bulletin().revocations());
-  if (config_.agent().joined() && !reply.bulletin().controllers().empty()) {
-    *nodes_.mutable_controllers() = reply.bulletin().controllers();
-    *nodes_.mutable_collectors() = reply.bulletin().collectors();
-    channel_.reset();  // its controller may no longer be listed there
-  }
+  if (config_.agent().joined() && !reply.bulletin().controllers().empty()) FollowLists(reply.bulletin());
   for (const std::string& renewed : reply.renewed()) try {
       if (!renewed.empty()) keyring_.Take(renewed);
     } catch (const std::exception& error) {
@@ -178,9 +190,26 @@ void CheckIns::Call(const pb::Peer& controller, const std::stop_token& stop) {
     }
 }
 
+void CheckIns::FollowLists(const pb::Bulletin& bulletin) {
+  *nodes_.mutable_controllers() = bulletin.controllers();
+  channel_.reset();  // its controller may no longer be listed there
+  // A controller that has yet to be restarted may not know of the agent's site.
+  if (bulletin.collectors().empty() ||
+      std::ranges::equal(nodes_.collectors(), bulletin.collectors(), AreAlike))
+    return;
+  *nodes_.mutable_collectors() = bulletin.collectors();
+  const absl::MutexLock lock(&mutex_);
+  new_collectors_ = bulletin.collectors();
+}
+
 Channels CheckIns::DialNeighbours() const {
-  if (!config_.has_etcd()) return DialAll(nodes_.collectors(), Role::kCollector, credentials_);
-  return config_.controllers().empty() ? DialSupervisors(config_, credentials_) : Channels();
+  if (config_.has_etcd())
+    return config_.controllers().empty() ? DialSupervisors(config_, credentials_) : Channels();
+  Channels channels = DialAll(nodes_.collectors(), Role::kCollector, credentials_);
+  if (config_.has_controller())
+    std::ranges::move(DialAll(nodes_.controllers(), Role::kController, credentials_),
+                      back_inserter(channels));
+  return channels;
 }
 
 // A wrong address for a controller does no harm, since only a controller can answer there.

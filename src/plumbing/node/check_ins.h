@@ -31,6 +31,8 @@ void RecallBulletin(pb::Config& config, const Keyring& keyring);
 // or an etcd member with the other members. Nothing waits for it. Thread-safe.
 class CheckIns {
  public:
+  using Peers = google::protobuf::RepeatedPtrField<pb::Peer>;
+
   // The config and the keyring must outlive this. It requests `revoked` once its own certificate is.
   CheckIns(const pb::Config& config, Keyring& keyring, std::stop_source revoked);
 
@@ -38,8 +40,13 @@ class CheckIns {
   void SetHost(const pb::HostSurvey& host);
   // For when that may be out of date. The controllers then take the host for silent.
   void ForgetHost();
-  // Whether the controllers want to know the host's programs.
-  bool adopts() const { return adopts_; }
+  // Whether the controllers want to know the host's programs, or may.
+  bool adopts() const { return adopts_ || relays_host_; }
+  // What an agent with a folder from `init` must send by way of its collectors, since it has no controller
+  // to call or none has answered. An agent that has joined depends on the join port anyway.
+  std::optional<pb::HostSurvey> HostToRelay() const;
+  // For an agent that has joined: its site's collectors, once for each change of the controllers' list.
+  std::optional<Peers> TakeCollectors();
 
  private:
   void Step(const std::stop_token& stop);
@@ -49,6 +56,7 @@ class CheckIns {
   std::vector<std::shared_ptr<grpc::Channel>> DialNeighbours() const;
   void AskNeighbours(const std::stop_token& stop);
   void DepositRenewals(const std::stop_token& stop);
+  void FollowLists(const pb::Bulletin& bulletin);
   void Save();
 
   const pb::Config& config_;
@@ -66,8 +74,10 @@ class CheckIns {
   std::shared_ptr<grpc::Channel> channel_;
   uint64_t bulletin_ = 0;
   std::atomic<bool> adopts_;
-  absl::Mutex mutex_;
+  std::atomic<bool> relays_host_;
+  mutable absl::Mutex mutex_;
   std::optional<pb::HostSurvey> host_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Peers> new_collectors_ ABSL_GUARDED_BY(mutex_);
   Repeater thread_;
 };
 

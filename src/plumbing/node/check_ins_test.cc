@@ -24,6 +24,7 @@ class FakeController final : public pb::Membership::Service {
 
   grpc::Status CheckIn(grpc::ServerContext*, const pb::CheckInRequest*, pb::CheckInReply* reply) override {
     *reply->mutable_bulletin() = bulletin_;
+    reply->mutable_renewed()->Add(kept_.begin(), kept_.end());
     if (!called_.HasBeenNotified()) called_.Notify();
     return grpc::Status::OK;
   }
@@ -102,6 +103,20 @@ TEST_F(JoinedAgent, FollowsTheControllersListsUntilItJoinsAgain) {
   EXPECT_EQ(config.collectors(0).site(), "west");
 }
 
+TEST_F(JoinedAgent, IsToldOnceOfNewCollectors) {
+  const FakeController moved(authority_);
+  const FakeController first(authority_, Nodes("east", moved.address(), "127.0.0.1:2"));
+  const pb::Config config = Join(Nodes("east", first.address()));
+  Keyring keyring(config);
+  CheckIns check_ins(config, keyring, {});
+  ASSERT_TRUE(moved.IsCalledBy(check_ins));
+  const CheckIns::Peers collectors = check_ins.TakeCollectors().value_or(CheckIns::Peers());
+  ASSERT_EQ(collectors.size(), 1);
+  EXPECT_EQ(collectors[0].address(), "127.0.0.1:2");
+  EXPECT_FALSE(check_ins.TakeCollectors());
+  EXPECT_FALSE(check_ins.HostToRelay());
+}
+
 TEST_F(JoinedAgent, AsksItsCollectorsWhereTheControllersHaveGone) {
   const FakeController moved(authority_);
   const RpcServer collector("127.0.0.1:0", authority_.Issue({Role::kCollector, "store"}), {});
@@ -130,6 +145,30 @@ TEST_F(JoinedAgent, GetsALostRenewalBackButTakesNoneThatIsForgedOrYetToBegin) {
   Keyring keyring(config);
   RecallRenewals(config, keyring);
   EXPECT_EQ(keyring.FollowChecked(config.tls()).certificate, renewal);
+}
+
+TEST(RenewInPlace, KeepsTheAuthorityByWhichTheClusterIsKnown) {
+  const TemporaryFolder folder;
+  const Authority first("ripplemap", kDay);
+  const Authority given(first.Renew(first.certificate(), SystemClock().Now() - kCertificateLifetime + kDay),
+                        first.key());
+  const std::string renewed = given.Renew(given.certificate());
+  const FakeController controller(given, {}, {renewed});
+  const Credentials reader = given.Issue({Role::kReader, "reader"});
+  pb::Config config;
+  config.add_controllers()->set_name("c");
+  config.mutable_controllers(0)->set_address(controller.address());
+  config.mutable_controllers(0)->set_join_address(controller.address());
+  pb::TlsFiles& files = *config.mutable_tls();
+  WriteFile(*files.mutable_authority() = folder.path() / "authority.pem", reader.authority);
+  WriteFile(*files.mutable_certificate() = folder.path() / "certificate.pem", reader.certificate);
+  WriteFile(*files.mutable_key() = folder.path() / "key.pem", reader.key);
+
+  for (int tries = 0; tries < 100 && ReadFile(files.authority()) != renewed; ++tries) RenewInPlace(config);
+  ASSERT_EQ(ReadFile(files.authority()), renewed);
+  EXPECT_EQ(AuthorityAsGiven(config, renewed), given.certificate());
+  const Authority other;
+  EXPECT_EQ(AuthorityAsGiven(config, other.certificate()), other.certificate());
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "plumbing/base/log.h"
 #include "plumbing/base/packed_addresses.h"
 #include "plumbing/config/config.h"
+#include "roles/agent/controllers_news.h"
 #include "roles/agent/following.h"
 #include "roles/agent/health.h"
 #include "roles/agent/kernel/capture_check.h"
@@ -380,6 +381,8 @@ class Agent {
     for (const std::string& refusal : found_.refusals) health.add_strangers(refusal);
     instance_counts_.Report(health);
     ExportMetrics(health, programs_.counters(), following_.counts(), node_.metrics);
+    FollowCollectors(node_, spool_);
+    RelaySurvey(node_, health);
     spool_.SetHealth(std::move(health));
   }
 

@@ -35,6 +35,7 @@ class Spool {
   bool full() const { return bytes() >= limit_bytes_; }
 
   News TakeNews();
+  void SetCollectors(CollectorSet collectors) { uplink_.SetCollectors(std::move(collectors)); }
   void SetHealth(pb::AgentHealth health) { uplink_.SetHealth(std::move(health)); }
   // Returns false if batches are still unacknowledged after `timeout`.
   bool WaitUntilEmpty(Micros timeout) const;

@@ -27,7 +27,7 @@ Surveyor::Surveyor(const Node& node)
       began_at_(SystemClock().Steady()),
       thread_(kSpanLength, [this](const std::stop_token&) {
         try {
-          if (!node_.config.controllers().empty()) Step();
+          Step();
         } catch (const Error& error) {
           LogWarning("can't survey the host", {{"cause", error.what()}});
           node_.check_ins.ForgetHost();

@@ -10,7 +10,6 @@
 namespace ripplemap {
 namespace {
 
-constexpr size_t kMaxHealthBytes = 256 << 10;
 constexpr Micros kLifeSignPause = 200 * kMillisecond;
 
 // Throws Error unless the message is within the limits, and has only intact batches of `host`.
@@ -18,8 +17,8 @@ Batches CheckMessage(pb::AgentMessage& message, const std::string& host) {
   if (message.ByteSizeLong() > Uplink::kMaxMessageBytes) {
     throw Error("a message may have at most {} bytes", Uplink::kMaxMessageBytes);
   }
-  if (message.health().ByteSizeLong() > kMaxHealthBytes) {
-    throw Error("an agent's health may have at most {} bytes", kMaxHealthBytes);
+  if (message.health().ByteSizeLong() > Uplink::kMaxHealthBytes) {
+    throw Error("an agent's health may have at most {} bytes", Uplink::kMaxHealthBytes);
   }
   Batches batches = CheckAll(*message.mutable_batches());
   for (const CheckedBatch& batch : *batches) {

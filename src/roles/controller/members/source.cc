@@ -14,6 +14,7 @@ namespace ripplemap::controller {
 namespace {
 
 constexpr Micros kPause = 500 * kMillisecond;
+constexpr Micros kRelayPause = 5 * kSecond;
 constexpr Micros kTimeout = 10 * kSecond;
 
 bool HasHadAgentsSource(const Catalog& catalog) {
@@ -29,8 +30,9 @@ void NoteSilences(const std::map<std::string, Micros>& silences, pb::Catalog& ca
 }  // namespace
 
 LeaseSource AgentsSource(std::map<std::string, std::shared_ptr<WatchedChannel>> controllers,
-                         std::function<pb::Policy()> policy, AmendCatalog amend) {
-  return [controllers = std::move(controllers), policy = std::move(policy), amend = std::move(amend)](
+                         std::map<std::string, SiteClient>& sites, std::function<pb::Policy()> policy,
+                         AmendCatalog amend) {
+  return [controllers = std::move(controllers), &sites, policy = std::move(policy), amend = std::move(amend)](
              SourceSink& sink, const std::stop_token& stop) {
     std::mutex mutex;
     Adopter adopter(*sink.catalog(), sink.Now());
@@ -47,6 +49,18 @@ LeaseSource AgentsSource(std::map<std::string, std::shared_ptr<WatchedChannel>> 
         const std::scoped_lock lock(mutex);
         for (const auto& host : news.hosts())
           adopter.Hear(host.name(), host.report(), sink.Now() - host.age_us());
+      });
+    }
+    for (auto& site : sites) {
+      helpers.emplace_back(kRelayPause, [&, client = &site.second](const std::stop_token&) {
+        for (const pb::AgentState& agent : client->Agents()) {
+          pb::HostSurvey survey;
+          if (agent.health().survey().empty() || agent.silent_for_us() > Adopter::kDoubtAfter ||
+              !survey.ParseFromString(agent.health().survey()))
+            continue;
+          const std::scoped_lock lock(mutex);
+          adopter.Hear(agent.host(), survey, sink.Now() - agent.silent_for_us());
+        }
       });
     }
     helpers.emplace_back(kMinute, [&](const std::stop_token&) {

@@ -96,7 +96,7 @@ void Run(const Node& node) {
   std::ranges::move(KubernetesSources(config), std::back_inserter(parts.leader.sources));
   std::atomic<SettingsEditor*> editor = nullptr;  // it may lead before its constructor has returned
   parts.leader.sources.push_back(AgentsSource(
-      parts.peers, [&] { return NewestSettings(replica->Describe()).settings().policy(); },
+      parts.peers, sites, [&] { return NewestSettings(replica->Describe()).settings().policy(); },
       [&](const auto& edit) {
         if (editor != nullptr) editor.load()->Amend(edit);
       }));
