@@ -40,7 +40,9 @@ An event loop runs a timer up to a millisecond early when an input wakes it. In 
 
 ## The cost
 
-Of six plain scenes in Python and Node that had the verdict, all keep it. It comes after 36 to 64 s, where it took 36.
+Of six plain scenes in Python and Node that had the verdict, all keep it. It comes after 36 to 64 s, where it took 36. Two Node scenes that sleep on a timer have no verdict under either rule, since 7% of their replies have an unknown witness. A scene in which 3% of the requests wait had the verdict for a while, and now never has it.
+
+In 20 simulated minutes, 12 of the 15 ignored calls keep their traces: all nine of `traps`, `wait-traps` and `demo`, and three of six in a generated mesh of 300 services. The three that are lost are of one service, which makes dozens of calls for each request. The bank was not run.
 
 ## What is left
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The command asked for nothing if the map had a verdict, and the mapper skipped settled pairs.
 
-**Fix.** The command always asks. The mapper then tests a proved pair afresh, and counts anew the requests of each call between the two. A state says from when its verdict is, and the command takes none from before it asked. A pair whose proof is stale, or older than the asking, has the state of its retest. An obstacle ends the command only once it has lasted for 45 s.
+**Fix.** The command always asks. The mapper then tests a proved pair afresh, and counts anew the requests of each call between the two. A state says from when its verdict is, and the command takes none from before it asked. A pair whose proof is stale, or older than the asking, has the state of its retest. An obstacle ends the command only once it has lasted for 45 s, or for 135 s if it may pass.
 
 The counts that speak against `no-wait` are kept, so asking can't make that verdict easier to get.
 

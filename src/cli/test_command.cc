@@ -17,7 +17,7 @@ namespace {
 
 constexpr Micros kPoll = 2 * kSecond;
 // Asking makes the agents follow the pair's threads afresh, so an obstacle counts only once it has outlasted
-// that. It also outlasts a host's first rest.
+// that.
 constexpr Micros kSecondLook = 45 * kSecond;
 // States come from the newest map, which may be this much older than a `resume` or a new budget.
 constexpr Micros kOldestMap = 15 * kSecond;
@@ -49,11 +49,13 @@ bool IsFinal(const pb::PairState& state, Micros passed) {
                                                                         : NeedsOperator(obstacle);
 }
 
-// More requests end these, and the operator may be sending them. The last gives way to `no-wait`.
-bool NeedsTraffic(const pb::PairState& state) {
+// More requests end most of these, and the operator may be sending them. Enough of them also turn
+// `answered-first` into `no-wait`, and a host's second rest lasts two minutes.
+bool MayPass(const pb::PairState& state) {
   const Obstacle obstacle = ObstacleNamed(state.obstacle());
   return obstacle == Obstacle::kRare || obstacle == Obstacle::kOtherRequests ||
-         obstacle == Obstacle::kQuietCallee || obstacle == Obstacle::kAnsweredFirst;
+         obstacle == Obstacle::kQuietCallee || obstacle == Obstacle::kAnsweredFirst ||
+         obstacle == Obstacle::kHoldsStopped;
 }
 
 // Returns when it asked, by the controller's clock.
@@ -80,7 +82,7 @@ pb::PairState Follow(const TestOptions& options, Micros asked, pb::PairState sta
   for (Micros passed = 0; !IsFinal(state, passed) && passed < kLifeOfAskedTest;
        passed = SystemClock().Steady() - began) {
     if (state.state() != query::kBlocked) unblocked = passed;
-    if (passed - unblocked > (NeedsTraffic(state) ? 3 : 1) * kSecondLook) break;
+    if (passed - unblocked > (MayPass(state) ? 3 : 1) * kSecondLook) break;
     if (std::exchange(shown, state.summary()) != state.summary())
       fmt::print(stderr, "{:4} s  {}\n", passed / kSecond, Printable(shown));
     SleepFor(kPoll);

@@ -118,8 +118,10 @@ def ask_for_a_test(cluster: Deployment) -> None:
     except RuntimeError as error:
         assert cluster.ask("why", "edge", "ledger")["state"]["obstacle"] != "exempt"
         blame_stalls_or_fail(f"a proof by `test`: {str(error)[-200:]}", LOGS, time.monotonic() - began)
+    else:
+        again = cluster.ask("test", "edge", "ledger", "--no-wait")
+        assert again["state"] == "testing", "it repeats the proof"
     print(f"`test` took {time.monotonic() - began:.0f} s", flush=True)
-    assert cluster.ask("test", "edge", "ledger", "--no-wait")["state"] == "testing", "it repeats the proof"
 
 
 def main() -> None:
