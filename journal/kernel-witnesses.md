@@ -118,7 +118,7 @@ The price is paid by other tasks. In six runs on an idle virtual machine, `getpp
 A TCP round trip between two threads took 18 to 22 µs, 19 to 24 µs, and 27 to 29 µs. We had guessed 50 ns for other tasks. The check that skips them is one load from a table, so the rest is presumably the kernel's dispatch.
 Linux 6.1 follows a request rightly under emulation, where times mean nothing.
 
-An arrival needs no hook: `tcp_mstamp` at the read is the last packet's time. The clock's tick passes `hrtimer_start` too, which shows threads that spin.
+An arrival needs no hook: `tcp_mstamp` is the last packet's time, if it is taken [before the read](bugs/hooks-misread-older-kernels.md). The clock's tick passes `hrtimer_start` too, which shows threads that spin.
 
 ## What failed
 

@@ -10,6 +10,7 @@
 
 #include "plumbing/base/descriptor.h"
 #include "roles/agent/kernel/programs.h"
+#include "tests/threads/rig/hook_checks.h"
 #include "tests/threads/rig/rig.h"
 
 namespace ripplemap {
@@ -76,6 +77,7 @@ void FollowARequest() {
 int main() try {
   ripplemap::LoadAll();
   ripplemap::FollowARequest();
+  ripplemap::CheckHooks();
   std::cout << "All programs loaded.\n";
 } catch (const std::exception& error) {
   std::cout << error.what() << "\n";

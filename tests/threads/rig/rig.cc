@@ -27,15 +27,16 @@ LocalProcesses ListProcesses() {
   return processes;
 }
 
-std::array<Descriptor, 2> ConnectOverLoopback() {
-  const Descriptor listener(socket(AF_INET, SOCK_STREAM, 0));
-  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  auto* general = reinterpret_cast<sockaddr*>(&address);
+std::array<Descriptor, 2> ConnectOverLoopback(int family, int backlog) {
+  const Descriptor listener(socket(family, SOCK_STREAM, 0));
+  sockaddr_in four{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  sockaddr_in6 six{.sin6_family = AF_INET6, .sin6_addr = in6addr_loopback};
+  socklen_t size = family == AF_INET ? sizeof four : sizeof six;
+  auto* general = family == AF_INET ? reinterpret_cast<sockaddr*>(&four) : reinterpret_cast<sockaddr*>(&six);
   CheckSystem(bind(listener.get(), general, size), "binding");
-  CheckSystem(listen(listener.get(), 1), "listening");
+  CheckSystem(listen(listener.get(), backlog), "listening");
   CheckSystem(getsockname(listener.get(), general, &size), "finding the port");
-  Descriptor client(socket(AF_INET, SOCK_STREAM, 0));
+  Descriptor client(socket(family, SOCK_STREAM, 0));
   CheckSystem(connect(client.get(), general, size), "connecting");
   return {std::move(client), Descriptor(CheckSystem(accept(listener.get(), nullptr, nullptr), "accepting"))};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/socket.h>
+
 #include <array>
 #include <vector>
 
@@ -17,6 +19,6 @@ struct LocalProcesses {
 LocalProcesses ListProcesses();
 
 // A TCP connection's client and server.
-std::array<Descriptor, 2> ConnectOverLoopback();
+std::array<Descriptor, 2> ConnectOverLoopback(int family = AF_INET, int backlog = 1);
 
 }  // namespace ripplemap

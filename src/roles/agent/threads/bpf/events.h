@@ -22,10 +22,10 @@ enum ThreadEventKind {
   // These have the socket's inode in `object`, a SocketKind in `how`, and `goroutine`.
   kSocketConnects,
   kSocketSends,        // before the send: `name`, `client`, and `bytes` if they are known
-  kSocketReads,        // after the read: `name`, `client`, `bytes`, and for TCP the last arrival in `instant`
+  kSocketReads,        // after the read: `name`, `client`, `bytes`, and for TCP their arrival in `instant`
   kSocketIsEmpty,      // a goroutine's read found nothing
   kSocketHasDatagram,  // `name`, of the one that the next read will take
-  kSocketCloses,
+  kSocketCloses,       // or can take in no more
   // A pipe here is anything that only wakes a thread, such as an eventfd or a socket pair. Both set `object`.
   kPipeIsWritten,
   kPipeIsRead,

@@ -14,8 +14,28 @@
 #include "roles/agent/threads/bpf/events.h"
 
 enum { kTcp = 6, kUdp = 17 };
-enum { kFileTypeBits = 0170000, kFifo = 0010000, kPeek = 2, kWouldBlock = -11, kReceiveIsShut = 1 };
+enum { kFileTypeBits = 0170000, kFifo = 0010000, kWaitAll = 0x100, kWouldBlock = -11, kShutSending = 1 };
 enum { kInterruptible = 1, kUninterruptible = 2, kDead = 0x80 };
+
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+struct inet_sock___threads {
+  int mc_index;
+  struct ipv6_pinfo___threads {
+    int mcast_oif;
+  } * pinet6;
+};
+struct signal_struct___threads {
+  struct hrtimer real_timer;
+};
+struct k_itimer {
+  struct signal_struct* it_signal;
+  union {
+    struct {
+      struct hrtimer timer;
+    } real;
+  } it;
+};
+#pragma clang attribute pop
 
 // A task's registers as it entered the kernel.
 struct Call {
@@ -46,9 +66,18 @@ static __always_inline bool Writes(int number) {
          number == __NR_sendmmsg || number == __NR_sendfile || number == __NR_splice;
 }
 
-static __always_inline bool Peeks(const struct Call* call) {
-  return (call->number == __NR_recvfrom && (call->arguments[3] & kPeek)) ||
-         (call->number == __NR_recvmsg && (call->arguments[2] & kPeek));
+// Such a read may sleep again after it has taken some bytes.
+static __always_inline bool WaitsForAll(const struct Call* call) {
+  return (call->number == __NR_recvfrom && (call->arguments[3] & kWaitAll)) ||
+         (call->number == __NR_recvmsg && (call->arguments[2] & kWaitAll));
+}
+
+// Whether it closes its second argument, by putting another file in its place. Java closes sockets so.
+static __always_inline bool Replaces(int number) {
+#ifdef __NR_dup2
+  if (number == __NR_dup2) return true;
+#endif
+  return number == __NR_dup3;
 }
 
 static __always_inline bool WakesFutex(const struct Call* call) {
@@ -94,6 +123,25 @@ static __always_inline uint64_t InodeOf(const struct sock* socket) {
   return BPF_CORE_READ(socket, sk_socket, file, f_inode, i_ino);
 }
 
+// The kernel notes in an accepted socket by which interface its SYN came. A program can't set that on a
+// stream. The listener's backlog would not do, since it may be 0.
+static __always_inline bool IsAccepted(const struct sock* socket) {
+  const struct inet_sock___threads* inet = (const void*)socket;
+  return BPF_CORE_READ(inet, mc_index) != 0 || BPF_CORE_READ(inet, pinet6, mcast_oif) != 0;
+}
+
+// Whether the timer ends in a signal to the task's process, as those of setitimer() and timer_create() do.
+static __always_inline bool IsSignalsTimer(struct task_struct* task, uint64_t timer) {
+  uint64_t signal = 0;
+  bpf_probe_read_kernel(&signal, sizeof signal, &task->signal);
+  const struct signal_struct___threads* of_process = 0;
+  const struct k_itimer* posix = 0;
+  if (timer - signal == __builtin_preserve_field_info(of_process->real_timer, BPF_FIELD_BYTE_OFFSET))
+    return true;
+  posix = (const void*)(timer - __builtin_preserve_field_info(posix->it.real.timer, BPF_FIELD_BYTE_OFFSET));
+  return (uint64_t)BPF_CORE_READ(posix, it_signal) == signal;
+}
+
 static __always_inline struct Target TargetOf(struct task_struct* task, uint32_t descriptor, bool writing) {
   const struct Target none = {0};
   const struct fdtable* table = task->files->fdt;
@@ -122,7 +170,6 @@ static __always_inline struct Target TargetOf(struct task_struct* task, uint32_t
   }
   const uint16_t protocol = BPF_CORE_READ(socket, sk_protocol);
   if ((family != kFamilyV4 && family != kFamilyV6) || (protocol != kTcp && protocol != kUdp)) return none;
-  const bool accepted = BPF_CORE_READ(socket, sk_max_ack_backlog) != 0;
-  target.kind = protocol == kUdp ? kUdpSocket : accepted ? kTcpServer : kTcpClient;
+  target.kind = protocol == kUdp ? kUdpSocket : IsAccepted(socket) ? kTcpServer : kTcpClient;
   return target;
 }

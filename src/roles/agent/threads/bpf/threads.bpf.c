@@ -18,6 +18,19 @@ struct {
   __type(value, uint32_t);
 } followed SEC(".maps");
 
+// What a TCP socket had taken in, just before it was last used.
+struct Intake {
+  uint64_t arrived_us;  // by when the bytes up to `received` had come
+  uint32_t received;    // these two are sequence numbers
+  uint32_t copied;
+};
+struct {
+  __uint(type, BPF_MAP_TYPE_LRU_HASH);
+  __uint(max_entries, 8192);
+  __type(key, uint64_t);
+  __type(value, struct Intake);
+} intakes SEC(".maps");
+
 const volatile int64_t tick_ns;  // fixed before loading
 struct FollowedPlace places[kFollowedPlaces];
 uint8_t hints[kFollowedHints];  // all zero unless every hook is attached
@@ -101,12 +114,25 @@ static __always_inline void Describe(const struct Call* call, const struct Targe
     event->client = InodeOf(BPF_CORE_READ((const struct unix_sock*)socket, peer));
 }
 
+// TCP stamps a socket as each packet comes. But so does each send, and up to Linux 6.18 each read. So the
+// stamp is taken before those, and stands until more bytes come.
+static __always_inline void NoteIntake(const struct Target* target, bool starts_read) {
+  const struct tcp_sock* tcp = (const void*)target->socket;
+  const struct Intake now = {BPF_CORE_READ(tcp, tcp_mstamp), BPF_CORE_READ(tcp, rcv_nxt),
+                             BPF_CORE_READ(tcp, copied_seq)};
+  struct Intake* last = bpf_map_lookup_elem(&intakes, &target->object);
+  if (!last) {
+    bpf_map_update_elem(&intakes, &target->object, &now, BPF_ANY);
+    return;
+  }
+  if (last->received != now.received) last->arrived_us = now.arrived_us;
+  last->received = now.received;
+  if (starts_read) last->copied = now.copied;
+}
+
 // The name is that of NameOfDatagram() in the packet sensor, and comes from the headers.
-static __always_inline void ReportDatagram(struct task_struct* task, const struct Call* call, int place) {
-  if (!At(place)->sends_datagrams) return;
-  const struct Target target = TargetOf(task, call->arguments[0], false);
-  const struct sock* socket = target.socket;
-  if (!socket || target.kind != kUdpSocket) return;
+static __always_inline void ReportDatagram(struct task_struct* task, const struct Target* target, int place) {
+  const struct sock* socket = target->socket;
   const struct udp_sock* udp = (const void*)socket;
   const struct sk_buff* first = 0;
   if (BPF_CORE_READ(udp, reader_queue.qlen) != 0) {
@@ -123,10 +149,19 @@ static __always_inline void ReportDatagram(struct task_struct* task, const struc
   bpf_probe_read_kernel(&port, sizeof port, head + BPF_CORE_READ(first, transport_header));
   const uint16_t id = bpf_ntohs(ip[0]) >> 12 == 4 ? ip[2] : 0;
   struct ThreadEvent event = {.thread = task->pid, .place = place, .kind = kSocketHasDatagram};
-  event.object = target.object;
+  event.object = target->object;
   event.how = kUdpSocket;
   event.name = (uint32_t)bpf_ntohs(id != 0 ? id : port) << 16 | (uint16_t)BPF_CORE_READ(first, len);
   Report(&event);
+}
+
+// As a read begins, or is woken.
+static __always_inline void LookAhead(struct task_struct* task, const struct Call* call, int place,
+                                      bool starts) {
+  const struct Target target = TargetOf(task, call->arguments[0], false);
+  if (!target.socket) return;
+  if (target.kind <= kTcpServer) NoteIntake(&target, starts || !WaitsForAll(call));
+  if (target.kind == kUdpSocket && At(place)->sends_datagrams) ReportDatagram(task, &target, place);
 }
 
 // The length of a writev() or a sendmsg(), or 0 if it has many parts. This reads only the list of the parts.
@@ -147,7 +182,7 @@ static __always_inline uint32_t GatheredBytes(const struct Call* call) {
 
 SEC("tp_btf/sys_enter") int on_call(const uint64_t* arguments) {
   const int number = arguments[1];
-  const bool closes = number == __NR_close || number == __NR_shutdown;
+  const bool closes = number == __NR_close || number == __NR_shutdown || Replaces(number);
   if (!Reads(number) && !Writes(number) && number != __NR_connect && !closes && number != __NR_rt_sigreturn)
     return 0;
   struct task_struct* task = bpf_get_current_task_btf();
@@ -157,23 +192,24 @@ SEC("tp_btf/sys_enter") int on_call(const uint64_t* arguments) {
   struct ThreadEvent event = {.thread = task->pid, .place = place, .kind = kOtherInput};
   // Go preempts its goroutines by signals.
   if (number == __NR_rt_sigreturn) return At(place)->tries != 0 ? Report(&event) : 0;
-  if (Reads(number) && number != __NR_splice) {
-    ReportDatagram(task, &call, place);
-    return 0;
-  }
+  if (Reads(number)) LookAhead(task, &call, place, true);
+  if (Reads(number) && !Writes(number)) return 0;
 
-  const struct Target target =
-      TargetOf(task, number == __NR_splice ? call.arguments[2] : call.arguments[0], true);
+  uint32_t descriptor = number == __NR_splice ? call.arguments[2] : call.arguments[0];
+  if (Replaces(number)) descriptor = call.arguments[1];
+  const struct Target target = TargetOf(task, descriptor, true);
   const struct sock* socket = target.socket;
   if (target.object == 0 || (!socket && !Writes(number))) return 0;
   const bool is_tcp = socket && target.kind <= kTcpServer;
   if (number == __NR_connect && !is_tcp) return 0;
-  // A client that shuts its end down still reads the reply.
-  if (number == __NR_shutdown && target.kind != kTcpServer && target.kind != kUnixServer) return 0;
+  // A client that only stops sending still reads the reply.
+  const bool serves = target.kind == kTcpServer || target.kind == kUnixServer;
+  if (number == __NR_shutdown && !serves && (int)call.arguments[1] == kShutSending) return 0;
   if (socket && target.kind == kUdpSocket) At(place)->sends_datagrams = true;
   if (Writes(number) && is_tcp) {
     if (BPF_CORE_READ(socket, __sk_common.skc_state) == BPF_TCP_SYN_SENT) return 0;
     event.name = BPF_CORE_READ((const struct tcp_sock*)socket, write_seq);
+    NoteIntake(&target, false);
   }
   if (number == __NR_write || number == __NR_sendto) {
     event.bytes = call.arguments[2];
@@ -216,11 +252,13 @@ SEC("tp_btf/sys_exit") int on_return(const uint64_t* arguments) {
   event.bytes = result > 0 ? result : 0;
   if (socket && target.kind <= kTcpServer) {
     const struct tcp_sock* tcp = (const void*)socket;
-    const uint32_t copied = BPF_CORE_READ(tcp, copied_seq);
-    const bool took_fin =
-        (BPF_CORE_READ(socket, sk_shutdown) & kReceiveIsShut) && copied == BPF_CORE_READ(tcp, rcv_nxt);
-    event.name = copied - took_fin - (Peeks(&call) ? 0 : event.bytes);
-    event.instant = BPF_CORE_READ(tcp, tcp_mstamp) * 1000;
+    const struct Intake* before = bpf_map_lookup_elem(&intakes, &target.object);
+    if (!before) return Report(&event);
+    // The result may count messages, or under the kernel's TLS plain text, so it can't give the name.
+    event.name = before->copied;
+    const bool came_meanwhile =
+        before->received == before->copied && before->received != BPF_CORE_READ(tcp, rcv_nxt);
+    event.instant = (came_meanwhile ? BPF_CORE_READ(tcp, tcp_mstamp) : before->arrived_us) * 1000;
   }
   return Report(&event);
 }
@@ -276,7 +314,7 @@ static __always_inline int ReportWaking(struct task_struct* woken, bool is_new) 
   event.how = KindOfSleep(&interrupted);
   event.stack = is_new ? 0 : interrupted.stack;
   Report(&event);
-  if (Reads(interrupted.number)) ReportDatagram(woken, &interrupted, place);
+  if (Reads(interrupted.number)) LookAhead(woken, &interrupted, place, false);
   return 0;
 }
 
@@ -302,20 +340,19 @@ SEC("tp_btf/hrtimer_start") int on_timer(const uint64_t* arguments) {
   const struct task_struct* sleeper = BPF_CORE_READ((const struct hrtimer_sleeper*)timer, task);
   if ((uint64_t)sleeper == bpf_get_current_task()) return Report(&event);
 
-  // The clock's tick sets itself again. It shows the threads that spin, and so never sleep or wake.
-  event.kind = kThreadRuns;
-  if (call.number < 0) return Report(&event);
-
   event.kind = kTimerIsSet;
-  event.object = (uint64_t)timer;
-#ifdef __NR_alarm
-  if (call.number == __NR_alarm) return Report(&event);
-#endif
+  bpf_probe_read_kernel(&event.object, sizeof event.object,
+                        arguments);  // the verifier must not see a pointer
+  // One that repeats is set again as its signal is taken, whatever the thread is doing.
+  if (IsSignalsTimer(task, event.object)) return Report(&event);
+  // The clock's tick sets itself again. It shows the threads that spin, and so never sleep or wake.
+  if (call.number < 0) {
+    event.kind = kThreadRuns;
+    return Report(&event);
+  }
   // A timerfd that repeats is set again by each read. A socket's read meets only the kernel's own timers.
   if (call.number == __NR_read) return TargetOf(task, call.arguments[0], false).socket ? 0 : Report(&event);
-  const bool sets = call.number == __NR_timerfd_settime || call.number == __NR_timer_settime ||
-                    call.number == __NR_setitimer || call.number == __NR_io_uring_enter;
-  return sets ? Report(&event) : 0;
+  return call.number == __NR_timerfd_settime || call.number == __NR_io_uring_enter ? Report(&event) : 0;
 }
 
 char LICENSE[] SEC("license") = "Dual BSD/GPL";
