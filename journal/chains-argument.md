@@ -3,6 +3,8 @@
 This was written before the test, and is meant to be attacked. It replaces [the argument for the timing tracer](held-replies-argument.md).
 The code is `depends/sequels`, `depends/habits`, `depends/way`, `depends/steps`, `analyzer/linked_calls` and `analyzer/chain_tests`.
 
+Testers later broke it in five ways. [What a `depends` needs](what-a-depends-needs.md) has the rules that were added.
+
 ## The claim
 
 `A depends D` says that some of A's answers don't leave until D has replied. The null is that a slow D would leave every answer of A's where it is, apart from answers that queue behind the work on D's reply.

@@ -31,6 +31,7 @@ from sandbox import CGROUPS, START_TIMEOUT_S, enter_sandbox, in_cgroup, run  # n
 FOLLOW = Path(os.environ.get("BIN_DIR", HERE.parents[1] / "build/bin")) / "follow_threads"
 APPS = Path("/run/apps")
 UNKNOWN, IGNORED, LINKED, RELEASED = range(4)
+DOUBTS = ("unasked", "bypassed", "mingled")
 WARMING_REQUESTS = 150
 TIMER_MARGIN_US = 5000  # as in the agent
 
@@ -46,6 +47,9 @@ class Row(NamedTuple):
     resumed: int
     answered: int
     patience: int
+    unasked: int
+    bypassed: int
+    mingled: int
 
 
 @dataclass
@@ -56,6 +60,7 @@ class Score:
     calls: Counter[str]
     witnesses: dict[str, Counter[int]]
     misplaced: int = 0
+    doubts: Counter[str] = field(default_factory=Counter)  # of the linked calls to B
     timed: Counter[str] = field(default_factory=Counter)  # linked calls whose answers came after a timer
 
     def share(self, callee: str, witness: int) -> float:
@@ -83,6 +88,8 @@ def score(stem: Path) -> Score:
         if row := rows.get(name):
             result.witnesses[callee][row.witness] += 1
             result.timed[callee] += row.witness == LINKED and row.patience < row.answered + TIMER_MARGIN_US
+            if callee == "B" and row.witness >= LINKED:
+                result.doubts.update(doubt for doubt in DOUBTS if getattr(row, doubt))
             last = rows.get(row.answer) if inner else row
             if last and row.witness == last.witness == RELEASED and request in truth.answers:
                 first, end = truth.answers[request]
@@ -92,7 +99,8 @@ def score(stem: Path) -> Score:
 
 def print_table(out: Path) -> None:
     print("Percent of calls that were released/linked/ignored. Counts of wrong releases are on the right.")
-    print(f"{'':30}{'calls':>6}", *(f"{name:>12}" for name in ("B", "C", "inner", "F")), " false misplaced")
+    callees = [f"{name:>12}" for name in ("B", "C", "inner", "F")]
+    print(f"{'':30}{'calls':>6}", *callees, " false misplaced", *DOUBTS)
     for truth in sorted(out.glob("*.truth")):
         result = score(truth)
         shares = [
@@ -102,7 +110,8 @@ def print_table(out: Path) -> None:
             for callee in ("B", "C", "inner", "F")
         ]
         wrong = f"{result.false_releases():6}{result.misplaced:10}"
-        print(f"{truth.stem:30}{result.calls['B']:6}", *(f"{share:>12}" for share in shares), wrong)
+        doubts = [f"{result.doubts[doubt]:{len(doubt)}}" for doubt in DOUBTS]
+        print(f"{truth.stem:30}{result.calls['B']:6}", *(f"{share:>12}" for share in shares), wrong, *doubts)
 
 
 async def play(out: Path, name: str, cells: list[Cell], seconds: float) -> None:

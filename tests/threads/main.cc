@@ -3,6 +3,7 @@
 //   follow_threads record EVENTS  follows the other processes of its network namespace that are in another
 //                                 cgroup, prints "ready", and writes their events until its input ends
 //   follow_threads link EVENTS    prints their rows
+//   follow_threads check          fails if this kernel's hooks report any known case wrongly
 //   follow_threads cost           times system calls with and without the hooks. Run it on one idle CPU
 #include <fmt/format.h>
 #include <poll.h>
@@ -13,6 +14,7 @@
 #include "roles/agent/threads/linker.h"
 #include "roles/agent/threads/thread_hooks.h"
 #include "tests/threads/cost.h"
+#include "tests/threads/rig/hook_checks.h"
 #include "tests/threads/rig/rig.h"
 
 namespace ripplemap {
@@ -44,9 +46,10 @@ void Link(const std::string& path) {
   if (!file) throw Error("can't read {}", path);
   for (ThreadEvent event{}; file.read(reinterpret_cast<char*>(&event), sizeof event);) linker.Add(event);
   for (const auto& [base, row] : linker.Take(INT64_MAX)) {
-    fmt::print("{} {} {} {} {} {} {} {} {} {}\n", base, row.reply, row.answer, static_cast<int>(row.call),
-               static_cast<int>(row.request), static_cast<int>(row.witness), static_cast<int>(row.closed),
-               row.resumed, row.answered, row.patience);
+    fmt::print("{} {} {} {} {} {} {} {} {} {} {:d} {:d} {:d}\n", base, row.reply, row.answer,
+               static_cast<int>(row.call), static_cast<int>(row.request), static_cast<int>(row.witness),
+               static_cast<int>(row.closed), row.resumed, row.answered, row.patience, row.unasked,
+               row.bypassed, row.mingled);
   }
 }
 
@@ -59,10 +62,12 @@ int main(int count, char** words) try {
     ripplemap::Record(words[2]);
   } else if (command == "link" && count == 3) {
     ripplemap::Link(words[2]);
+  } else if (command == "check" && count == 2) {
+    ripplemap::CheckHooks();
   } else if (command == "cost" && count == 2) {
     ripplemap::PrintCostOfFollowing(ripplemap::ListProcesses().self);
   } else {
-    throw ripplemap::Error("usage: follow_threads record EVENTS | link EVENTS | cost");
+    throw ripplemap::Error("usage: follow_threads record EVENTS | link EVENTS | check | cost");
   }
 } catch (const std::exception& error) {
   std::cerr << error.what() << "\n";

@@ -47,6 +47,9 @@ class WitnessesTest(unittest.TestCase):
                 self.stalls.blame_or_fail(f"a consumer that idles, with {score.misplaced} calls misplaced")
         return scores
 
+    def test_the_hooks_on_this_kernel(self) -> None:
+        lab.run("unshare", "--net", "sh", "-c", f"ip link set lo up && {lab.FOLLOW} check")
+
     def test_python_threads(self) -> None:
         # A wait for the interpreter's lock is a timer of 5 ms. The slower the machine, the more busy-5 has.
         least = {"busy-nap-5": 0.6, "busy-5": 0.25, "nap-20": 0.4, "parallel-5": 0.05}

@@ -146,6 +146,7 @@ class Linker {
       const bool misleads = closes && call.end <= answered && !call.on_path &&
                             (call.strayed || (!blocks_ && IsLastRead(call.end, answered)));
       trace.closed = closes && (blocks_ || !has_tick || misleads);
+      trace.worked_through = blocks_ && call.on_path && !has_tick && next_send == answered;
       if (answered < call.end) {
         trace.witness = Witness::kIgnored;
       } else if (call.on_path) {

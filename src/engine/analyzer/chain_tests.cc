@@ -88,12 +88,17 @@ class ChainTests::Climb {
     for (const ServiceId service : way.chain) hash = Scatter(hash + service + 1);
     const uint64_t bit = way.stops == 0 ? uint64_t{1} << Scatter(hash + step.reply.second) % 64 : 0;
     const bool is_first = (bit & ~std::exchange(kept.chains[place], kept.chains[place] | bit)) != 0;
-    way.Add(step.callee, is_first ? step.bets.For(way.reach) : StepBet(), step.passes);
+    // Both of a mingled reply's messages are the callee's, but a way from below has led to only one of them.
+    const bool is_sure = way.chain.empty() || !step.mingled;
+    const StepBet bet = is_sure ? step.bets.For(way.reach) : step.bets.doubted;
+    way.Add(step.callee, is_first ? bet : StepBet(), step.passes && is_sure);
+    way.linked &=
+        step.traced && is_sure && (way.reach >= step.bets.least_reach || step.passing == Passing::kAll);
     way.reach = step.bets.ReachAfter(way.reach);
     way.absorbed |= step.passing == Passing::kNone;
-    way.linked &= step.traced;
     way.answer = step.answer.second;
     if (step.answers && step.caller != step.callee && step.caller != way.chain.front()) Count(way, step);
+    way.linked &= !step.follows_hint;  // it has the hint's name
     if (step.client == kNoHost || !way.GoesOn()) return;
     if (step.client == host_) return Reach(std::move(way), step.caller, step.answer, kept);
     Relayed& relayed = relayed_[{step.caller, step.client, kept.span}][way.chain];
@@ -106,7 +111,7 @@ class ChainTests::Climb {
       // No row has named a caller yet if the links lead nowhere.
       for (const ServiceId caller : link.callers.empty() ? std::vector{pair.first} : link.callers) {
         if (link.calls == 0 || caller == pair.second) continue;
-        pb::Evidence::Links& counts = bets_[{caller, {pair.second}}].links;
+        pb::Evidence::Links& counts = bets_[{caller, {pair.second}, false}].links;
         counts.set_calls(link.calls);
         if (link.last_seen - link.first_seen >= kSpansToLearn) CountObstacles(link, counts);
         // One service's share of a process's calls is unknown.
@@ -120,12 +125,13 @@ class ChainTests::Climb {
 
   void Report(pb::HostReport& report) && {
     for (const auto& [key, bets] : bets_) {
-      const auto& [caller, chain] = key;
+      const auto& [caller, chain, of_consumer] = key;
       pb::Evidence& evidence = *report.add_evidence();
       evidence.set_claim(ClaimOf(caller, ClaimKind::kDepends, chain.front()));
       evidence.set_input(KeyOf(chain.back(), false));
       evidence.set_output(KeyOf(caller, true));
       evidence.set_reading(pb::DURING_HOLD);
+      evidence.set_of_consumer(of_consumer);
       *evidence.mutable_links() = bets.links;
       bets.steps[0].Store(*evidence.mutable_tally());
       for (size_t i = 1; i < chain.size(); ++i) {
@@ -180,7 +186,7 @@ class ChainTests::Climb {
   // A mark wins only by a message that is itself shown to be an answer.
   void Count(const Way& way, const Step& last) {
     if (!way.linked && std::popcount(way.stops) > 1) return;
-    Bets& bets = bets_[{last.caller, way.chain}];
+    Bets& bets = bets_[{last.caller, way.chain, last.answer.first == Carrier::kDelivery}];
     for (size_t i = 0; i < way.bets.size(); ++i) {
       const StepBet& bet = way.bets[i];
       const int level = bet.marked && !last.shown ? std::min<int>(bet.level, 0) : bet.level;
@@ -194,7 +200,8 @@ class ChainTests::Climb {
   }
 
   HostId host_;
-  std::map<std::pair<ServiceId, Way::Chain>, Bets> bets_;  // by the service at the top
+  // By the service at the top, the chain, and whether that service is taken for a consumer.
+  std::map<std::tuple<ServiceId, Way::Chain, bool>, Bets> bets_;
   std::map<std::tuple<ServiceId, HostId, SpanId>, std::map<Way::Chain, Relayed>> relayed_;
 };
 

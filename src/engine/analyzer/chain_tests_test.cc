@@ -1,6 +1,7 @@
 #include "engine/analyzer/chain_tests.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <random>
@@ -32,7 +33,11 @@ class Chains : public testing::Test {
     Carrier carrier = Carrier::kNetwork;
     bool listed = true;
     Offset patience = kSecond;
-    bool strayed = false;  // another request's answer followed from its reply
+    bool strayed = false;   // another request's answer followed from its reply
+    bool bypassed = false;  // these four are as in CallTrace
+    bool mingled = false;
+    bool worked_through = false;
+    Witness after_hint = kUnknown;
   };
   struct Request {
     ServiceId service = kFront;
@@ -45,6 +50,7 @@ class Chains : public testing::Test {
     Offset came = 0;
     uint16_t connection = 0;
     TurnKind turn = TurnKind::kRequest;
+    bool unasked = false;
   };
 
   static HostId HostOf(ServiceId service) { return service <= kSide ? kApp : kData; }
@@ -113,7 +119,12 @@ class Chains : public testing::Test {
                              .call = call.carrier,
                              .request = request.carrier,
                              .witness = WitnessOf(call, request.answered),
-                             .closed = request.closed});
+                             .closed = request.closed,
+                             .unasked = request.unasked,
+                             .bypassed = call.bypassed,
+                             .mingled = call.mingled,
+                             .worked_through = call.worked_through,
+                             .after_hint = call.after_hint});
     }
     return answer;
   }
@@ -215,6 +226,8 @@ class Chains : public testing::Test {
                         .client = kApp});
     return call;
   }
+
+  void ServeBehindAWrongWitness(Offset spread);
 
   const Catalog catalog_{TestCatalog()};
   std::map<ServiceId, Steps> steps_;
@@ -406,6 +419,108 @@ TEST_F(Chains, APushIsNoAnswer) {
   });
   EXPECT_FALSE(Depends(kFront, kStore));
   EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, NorIsOneThatFollowsAnAcknowledgementThatNobodyAwaited) {
+  Run([&] {
+    const Call call = Due(1000, kReleased);
+    Serve({.answered = call.replied + 200, .calls = {call}, .unasked = true});
+  });
+  EXPECT_FALSE(Depends(kFront, kStore));
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, NorIsAHintThatTheRestOfTheAnswerBypasses) {
+  Run([&] {
+    Call call = Due(1000, kReleased);
+    call.bypassed = true;
+    Serve({.answered = call.replied + 200, .calls = {call}});
+  });
+  EXPECT_FALSE(Depends(kFront, kStore));
+  EXPECT_THAT(steps_[kFront].Traces(), IsEmpty());
+}
+
+TEST_F(Chains, AReplyThatTheMessageAfterAHintFollowsIsOnlyTraced) {
+  Run([&] {
+    Call page = Due(12'000, kUnknown);
+    page.strayed = true;
+    page.after_hint = kReleased;
+    Serve({.answered = 1200, .calls = {page}});
+  });
+  EXPECT_FALSE(Depends(kFront, kStore));
+  EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore}));
+}
+
+TEST_F(Chains, SoIsOneThatOneOfTwoLikeMessagesFollows) {
+  Run([&] {
+    Call call = Due(1000, kReleased);
+    call.bypassed = true;
+    call.after_hint = kReleased;
+    Serve({.answered = call.replied + 200, .calls = {call}});
+  });
+  EXPECT_FALSE(Depends(kFront, kStore));
+  EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore}));
+}
+
+// A hold joins the two replies into one message, so only shams are seen to be mingled.
+TEST_F(Chains, AMingledReplyProvesItsOwnStepButCarriesNoWay) {
+  Run(
+      [&] {
+        Call call = AskStore(true);
+        call.mingled = !call.coin.marked && Happens(0.95);
+        Serve({.answered = call.replied + 3000, .calls = {call}});
+      },
+      200);
+  EXPECT_TRUE(Depends(kFront, kStore));
+  EXPECT_FALSE(Depends(kFront, kNames));
+  EXPECT_THAT(steps_[kFront].Traces(),
+              testing::Not(testing::Contains(testing::Field(&Steps::Trace::origin, kNames))));
+}
+
+TEST_F(Chains, APaddedClientAboveAShorterTimeoutIsNotEvenTraced) {
+  share_tried_ = 0;
+  Run([&] { AskThroughStore(20'000, 40'000, true); });
+  EXPECT_THAT(steps_[kFront].Traces(), ElementsAre(Steps::Trace{.origin = kStore}));
+}
+
+// Something that no link shows sends each answer at its own time, while the reply's work goes on.
+void Chains::ServeBehindAWrongWitness(Offset spread) {
+  Call call = Due(1000, kReleased);
+  call.worked_through = true;
+  Serve({.answered = 40'000 + Between(0, spread), .calls = {call}});
+}
+
+TEST_F(Chains, HoldsThatMakeNoAnswerLaterRefuteAWitnessOfUnbrokenWork) {
+  Run([&] { ServeBehindAWrongWitness(500); }, 200);
+  steps_.clear();
+  Run([&] { ServeBehindAWrongWitness(500); });
+  EXPECT_FALSE(Depends(kFront, kStore));
+}
+
+TEST_F(Chains, KnownIssueAWrongWitnessGivesAFalseEdgeWhereTimesVaryWidely) {
+  Run([&] { ServeBehindAWrongWitness(100'000); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Depends(kFront, kStore)), "Depends");
+}
+
+// side sleeps until a tick, which also sets front's answer off. The ticks hide any hold.
+TEST_F(Chains, AServerThatSleepsHandsOnNoCoinUntilDelaysAreSeenToPass) {
+  Run(
+      [&] {
+        const Offset tick = Between(10'000, 40'000);
+        const uint32_t answer = Serve({.service = kSide,
+                                       .answered = tick,
+                                       .calls = {Due(1000, kReleased)},
+                                       .client = kApp,
+                                       .carrier = Carrier::kUnix});
+        Serve({.answered = tick + 200,
+               .calls = {{.callee = kSide,
+                          .replied = tick,
+                          .witness = kLinked,
+                          .reply = answer,
+                          .carrier = Carrier::kUnix}}});
+      },
+      15);
+  EXPECT_FALSE(Depends(kFront, kSide));
 }
 
 TEST_F(Chains, AHoldBehindAUnixSocketProvesBothSteps) {

@@ -263,6 +263,19 @@ TEST_F(Analyzing, APushAfterAnAcknowledgementIsNoAnswer) {
   EXPECT_LT(highest[kDependency], kNoProof);
 }
 
+// Each reply is passed on as a hint, and the real answer comes later.
+TEST_F(Analyzing, AMessageAfterWhichTheServerGoesOnProvesNoWait) {
+  traffic_ = {.requests_per_s = 100, .least_gap = 5000, .server_flips = true, .hold = kLongHold};
+  change_ = [](HostSpan span) {
+    std::vector<Message>& answers = span.channels[0].replies;
+    for (const Message& hint : std::vector(answers))
+      answers.push_back({.at = hint.at + 12'000, .name = kNameOfGoodbye, .connection = hint.connection});
+    std::ranges::stable_sort(answers, {}, &Message::at);
+    return span;
+  };
+  EXPECT_LT(Run(20)[kWait], kNoProof);
+}
+
 // Each reply sets off a write, which ends at the tick of a timer. With `held`, some of its replies are held.
 // Only the requests on connections for which `waits` is true wait for it: that timer answers the others.
 HostSpan WithWrites(HostSpan span, bool held, const std::function<bool(uint16_t)>& waits) {

@@ -33,6 +33,9 @@ struct Place {
 
 uint16_t BitOf(uint32_t name) { return name * 0x9e3779b1 >> 16; }
 
+// Whether the kernel shows that the row's message answers a request, and is no push.
+bool IsClosed(const CallTrace& row) { return row.closed && !row.unasked; }
+
 // Adds the entry, or else spoils the one that has its key.
 template <typename Map>
 void AddUnique(Map& map, const typename Map::key_type& key, const typename Map::mapped_type& value) {
@@ -158,7 +161,7 @@ class LinkedCalls::Join {
     // A reply can come in pieces, and a request too.
     const float count = std::min(followed_of(channel.requests), followed_of(channel.replies));
     if (channel.inbound && KeepsConnections(channel)) keeping_.insert(&channel);
-    if (channel.inbound) return FindContinued(channel);
+    if (channel.inbound) return FindContinued(channel, span_.owners[channel.owner].followed_until);
     Link& link = host_.LinkOf({process, channel.service}, span_.span);
     counts_[{process, channel.service}].calls += count;
     const double share = static_cast<double>(until) / kWholeSpan;
@@ -173,7 +176,7 @@ class LinkedCalls::Join {
   }
 
   // Headers can leave early, while the rest of the answer waits.
-  void FindContinued(const Channel& channel) {
+  void FindContinued(const Channel& channel, Offset followed_until) {
     absl::flat_hash_map<uint32_t, std::optional<uint32_t>> last_answers(channel.replies.size() / 4);
     const auto last_answer = [&](const Message& message) -> std::optional<uint32_t>& {
       return last_answers[uint32_t{message.peer} << 16 | message.connection];
@@ -183,6 +186,7 @@ class LinkedCalls::Join {
       for (; request != channel.requests.end() && request->at <= reply.at; ++request)
         last_answer(*request).reset();
       std::optional<uint32_t>& last = last_answer(reply);
+      if (last && reply.at >= followed_until) unfinished_.insert(*last);
       if (last && reply.name == kNameOfGoodbye) continue;
       if (last) continued_.insert(*last);
       last = reply.name;
@@ -246,8 +250,9 @@ class LinkedCalls::Join {
     counts.calls += call.row.call == Carrier::kUnix ? 1 : 0;
     ++counts.rows;
     counts.in_time += call.row.replied <= call.row.answered || continued_.contains(call.row.answer) ? 1 : 0;
-    counts.closed += call.row.closed ? 1 : 0;
-    counts.linked += call.linked() ? 1 : 0;
+    counts.closed += IsClosed(call.row) ? 1 : 0;
+    counts.linked += call.linked() || call.follows_hint() ? 1 : 0;
+    counts.overtaken += call.row.after_hint == Witness::kIgnored ? 1 : 0;
     counts.overtaken += call.row.witness == Witness::kIgnored && call.row.called < call.row.answered ? 1 : 0;
   }
 
@@ -266,6 +271,7 @@ class LinkedCalls::Join {
     const size_t first = judged_.size();
     for (const CallTrace* row : rows) {
       LinkedCall call{.row = *row};
+      call.row.bypassed |= row->request == Carrier::kNetwork && unfinished_.contains(row->answer);
       if (!AttachCoin(call)) call = {.row = *row, .habit = &unnamed_};
       if (call.callee != kNoService) {
         Link& link = host_.LinkOf({process, call.callee}, span_.span);
@@ -298,8 +304,10 @@ class LinkedCalls::Join {
     step.bets = call.bets;
     step.passes = call.passes;
     step.traced = call.traced;
+    step.mingled = call.row.mingled;
+    step.follows_hint = call.follows_hint();
     step.answers |= link.habit.LeadsToAnswers();
-    step.shown |= step.answers && call.row.closed;
+    step.shown |= step.answers && IsClosed(call.row);
     const bool is_push = call.obstacle == Obstacle::kNone && !step.shown;
     ++link.hindered[static_cast<size_t>(is_push ? Obstacle::kPush : call.obstacle)];
     steps_.push_back(step);
@@ -316,6 +324,7 @@ class LinkedCalls::Join {
   absl::flat_hash_map<std::pair<ServiceId, uint32_t>, Coin> coins_;
   absl::flat_hash_set<ServiceId> thinned_;       // servers of datagrams, some of which are not in the records
   absl::flat_hash_set<uint32_t> continued_;      // answers that another message follows
+  absl::flat_hash_set<uint32_t> unfinished_;     // those for which that came after the following
   absl::flat_hash_set<uint32_t> tried_;          // answers
   absl::flat_hash_map<Name, size_t> by_answer_;  // places of requests
   absl::flat_hash_map<Name, HandedCoin> handed_;

@@ -29,8 +29,10 @@ class LinkedCalls {
     HostId client = kNoHost;  // that got the answer, if it may have a step of its own
     StepBets bets;
     Passing passing = Passing::kUnknown;
-    bool passes = false;  // these two are as in LinkedCall
+    bool passes = false;  // these three are as in LinkedCall
     bool traced = false;
+    bool follows_hint = false;
+    bool mingled = false;  // as in CallTrace
     bool answers = false;  // the message that it leads to may end a chain. No hold can change this
     bool shown = false;    // that very message is shown to be an answer
     bool tried = false;    // this host made a trial on it
@@ -73,7 +75,8 @@ class LinkedCalls {
 
   std::map<Pair, Link> links_;
   std::vector<Passing> passing_;
-  // From when each process counts as a consumer, unless it takes a request first.
+  // From when each process may be a consumer, unless it takes a request first. Only the mapper knows whether
+  // the service's other instances take any.
   std::map<ServiceId, SpanId> consumer_from_;
 };
 

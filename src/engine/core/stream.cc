@@ -6,6 +6,7 @@
 #include <array>
 #include <bitset>
 #include <limits>
+#include <optional>
 #include <utility>
 
 #include "engine/budget/trial.h"
@@ -80,21 +81,27 @@ uint32_t PlaceOf(const Trial& trial, const std::vector<Message>& messages) {
 // make an answer seem to have been asked for later, or not at all.
 std::vector<Asked> WhenAsked(const Channel& channel) {
   constexpr Offset kEarlier = std::numeric_limits<Offset>::min();
-  const Scratch<std::array<Asked, 1 << 16>> scratch;
-  const auto slot = [&slots = *scratch](const Message& message) -> Asked& {
+  struct Slot {
+    Asked open;
+    std::optional<uint32_t> answer;  // the place of the last, unless a request has followed it
+  };
+  const Scratch<std::array<Slot, 1 << 16>> scratch;
+  const auto slot = [&slots = *scratch](const Message& message) -> Slot& {
     return slots[static_cast<uint16_t>(message.connection + Scatter(message.peer))];
   };
-  for (const Message& reply : channel.replies) slot(reply) = {.first = kEarlier, .last = kEarlier};
+  for (const Message& reply : channel.replies) slot(reply) = {.open = {.first = kEarlier, .last = kEarlier}};
   std::vector<Asked> asked;
   asked.reserve(channel.replies.size());
   auto request = channel.requests.begin();
   for (const Message& reply : channel.replies) {
     for (; request != channel.requests.end() && request->at <= reply.at; ++request) {
-      Asked& open = slot(*request);
+      auto& [open, answer] = slot(*request);
+      answer.reset();
       if (open.first == kEarlier || open.first == Asked::kNever) open.first = request->at;
       open.last = request->at;
     }
-    const Asked open = std::exchange(slot(reply), {});
+    const auto [open, answer] = std::exchange(slot(reply), {.answer = static_cast<uint32_t>(asked.size())});
+    if (answer) asked[*answer].goes_on = true;
     asked.push_back(reply.name == kNameOfGoodbye ? Asked() : open);
   }
   return asked;
@@ -109,8 +116,11 @@ bool Stream::FollowsUnshown(const Flip& flip) const {
 
 size_t Stream::CountWaiting(const Flip& flip, Offset first, Offset end) const {
   size_t count = 0;
+  const auto is_answer = [&](size_t i) {
+    return asked.empty() || (!channel->replies[i].unshown && (flip.coin.marked || !asked[i].goes_on));
+  };
   for (size_t i = CountBefore(outputs, first); i < outputs.size() && outputs[i] < end; ++i)
-    count += Counts(flip, i) && (asked.empty() || !channel->replies[i].unshown) ? 1 : 0;
+    count += Counts(flip, i) && is_answer(i) ? 1 : 0;
   return count;
 }
 

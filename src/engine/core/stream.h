@@ -32,6 +32,7 @@ struct Asked {
 
   Offset first = kNever;
   Offset last = kNever;
+  bool goes_on = false;  // the server sent another message before its client spoke again
 };
 
 // All lists are in rising order of time, but `asked`.
@@ -60,7 +61,8 @@ struct Stream {
   }
   // Whether the last request before the flip's call is one of `unshown`.
   bool FollowsUnshown(const Flip& flip) const;
-  // How many shown answers that it Counts() come from `first` up to, but not including, `end`.
+  // How many shown answers that it Counts() come from `first` up to, but not including, `end`. A message
+  // after which the server goes on may only be a hint, so it counts against a mark, and never for a sham.
   size_t CountWaiting(const Flip& flip, Offset first, Offset end) const;
 };
 

@@ -53,12 +53,18 @@ bool HasRival(const LinkedCall& call, std::span<const LinkedCall> calls) {
   return std::ranges::any_of(calls, outlasts);
 }
 
+// Unbroken work passes a delay on. If holds show that it doesn't, the witness is wrong.
+bool IsRefuted(const LinkedCall& call, std::span<const LinkedCall> calls) {
+  return HasRival(call, calls) || (call.row.worked_through && call.lateness().Absorbs());
+}
+
 bool IsReleased(const LinkedCall& call, std::span<const LinkedCall> calls) {
-  return call.row.witness == Witness::kReleased && call.habit->IsWitnessed() && !HasRival(call, calls);
+  return call.row.witness == Witness::kReleased && call.habit->IsWitnessed() && !IsRefuted(call, calls);
 }
 
 // A prompt next call would not do: it may only join an earlier job, and end no later for a late start.
 HoldsNeeded HoldsNeededBy(const LinkedCall& call, std::span<const LinkedCall> calls) {
+  if (call.row.bypassed) return {kNoHold, kNoHold};
   const auto after_reply = [&](Offset at) {
     return static_cast<float>(at) - static_cast<float>(call.row.replied);
   };
@@ -82,17 +88,18 @@ bool WentOn(const LinkedCall& call, std::span<const LinkedCall> calls) {
 StepBets BetsOn(const LinkedCall& call) {
   const CallKind& kind = call.habit->kind(call.kind);
   const Coin& coin = call.coin;
-  const auto bet = [&](Sequel sequel, float hold_needed) -> StepBet {
+  const auto bet = [&](Sequel sequel, float hold_needed, bool went_on) -> StepBet {
     if (!coin.flipped() || !kind.HasMargin(coin.hold_us, sequel)) return {};
-    const bool looks_unheld = coin.marked ? call.went_on : hold_needed <= static_cast<float>(coin.hold_us);
+    const bool looks_unheld = coin.marked ? went_on : hold_needed <= static_cast<float>(coin.hold_us);
     return {.odds = coin.odds,
             .level = static_cast<int8_t>(LevelOf(kind.Score(coin.hold_us, sequel, looks_unheld))),
             .marked = coin.marked};
   };
   const auto usual_rest = static_cast<Offset>(std::max(call.lateness().median(), 0.F));
-  return {.at_once = bet(Sequel::kAtOnce, call.needed.at_once),
-          .released = bet(Sequel::kReleased, call.needed.released),
-          .out_of_reach = bet(Sequel::kReleased, call.needed.at_once),
+  return {.at_once = bet(Sequel::kAtOnce, call.needed.at_once, call.went_on),
+          .released = bet(Sequel::kReleased, call.needed.released, call.went_on),
+          .out_of_reach = bet(Sequel::kReleased, call.needed.at_once, call.went_on),
+          .doubted = bet(Sequel::kReleased, kNoHold, true),
           .least_reach = usual_rest + usual_rest / 4 + kLeastReachUs,
           .patience = call.row.patience,
           .rest = std::max(call.row.answered - call.row.replied, 0)};
@@ -104,13 +111,16 @@ void Judge(LinkedCall& call, std::span<const LinkedCall> calls) {
   const bool stops = call.coin.marked && !call.went_on && WentOn(call, calls);
   call.went_on |= stops;
   const bool prompt = call.needed.released <= kUsualHoldUs;
-  const bool linked = call.linked() && call.habit->IsLinked() && kind.IsLinked();
-  call.traced = linked && call.habit->IsAwaited() && (kind.IsEverReleased() || kind.HasMargin(kUsualHoldUs));
+  const bool is_habit = call.habit->IsLinked() && kind.IsLinked();
+  const bool linked = call.linked() && is_habit;
+  call.traced = (linked || (call.follows_hint() && is_habit)) && call.habit->IsAwaited() &&
+                (kind.IsEverReleased() || kind.HasMargin(kUsualHoldUs));
   call.passes = !stops && (prompt || linked) && kind.HasMargin(kUsualHoldUs);
-  call.wants_marks = (!call.went_on && prompt && !call.passes && kind.IsUndecided()) ||
-                     (call.traced && PassingOf(call) == Passing::kUnknown && call.lateness().IsUndecided());
+  call.wants_marks =
+      (!call.went_on && prompt && !call.passes && kind.IsUndecided()) ||
+      (call.traced && linked && PassingOf(call) == Passing::kUnknown && call.lateness().IsUndecided());
   call.bets = BetsOn(call);
-  call.has_rival = call.row.witness == Witness::kReleased && HasRival(call, calls);
+  call.is_refuted = call.row.witness == Witness::kReleased && IsRefuted(call, calls);
 }
 
 Obstacle ObstacleOf(const LinkedCall& call, std::span<const LinkedCall> calls) {
@@ -120,6 +130,7 @@ Obstacle ObstacleOf(const LinkedCall& call, std::span<const LinkedCall> calls) {
   }
   if (call.row.answered < call.row.replied || call.row.witness == Witness::kIgnored)
     return Obstacle::kAnsweredFirst;
+  if (call.row.bypassed) return Obstacle::kPush;
   if (call.needed.released <= kUsualHoldUs && call.habit->kind(call.kind).HasLostMarks())
     return Obstacle::kWentOn;
   Obstacle obstacle = Obstacle::kLongWork;
@@ -151,12 +162,14 @@ void JudgeRequest(std::span<LinkedCall> calls) {
   }
 }
 
-// A later call could swallow the hold of an earlier one, as at a commit.
+// A later call could swallow the hold of an earlier one, as at a commit. So could a sleep until a tick.
 HandedCoin CoinOfAnswer(std::span<const LinkedCall> calls) {
   for (size_t i = calls.size(); i-- > 0;) {
     const LinkedCall& call = calls[i];
     const CallKind& kind = call.habit->kind(call.kind);
-    if (call.kind.second == Stage::kAlone && kind.HasMargin(kUsualHoldUs) && !call.lateness().Absorbs())
+    const Passing passing = PassingOf(call);
+    const bool passes = passing == Passing::kAll || (passing == Passing::kUnknown && call.row.worked_through);
+    if (call.kind.second == Stage::kAlone && kind.HasMargin(kUsualHoldUs) && passes)
       return {.coin = call.coin, .went_on = call.went_on};
     if (call.linked()) break;
   }
@@ -176,11 +189,15 @@ void Learn(const LinkedCall& call) {
   const auto held = static_cast<float>(call.coin.held_us);
   const Lateness::Times times = {rest,
                                  call.handed ? rest : static_cast<float>(row.answered - row.called) - held};
-  if (call.coin.marked) {
+  if (call.follows_hint() && (row.bypassed || call.kind.second == Stage::kAnswered)) {
+    // No hold can test it, so a mark says nothing against its trace.
+    kind.AddUnheld(call.needed, row.after_hint);
+  } else if (call.coin.marked) {
     kind.AddMark(call.went_on);
     kind.lateness().AddMark(times, held);
   } else {
-    kind.AddUnheld(call.needed, call.has_rival ? Witness::kLinked : row.witness);
+    const Witness witness = call.is_refuted ? Witness::kLinked : row.witness;
+    kind.AddUnheld(call.needed, row.bypassed ? row.after_hint : witness);
     kind.lateness().AddUnheld(times);
   }
 }

@@ -10,6 +10,9 @@
 //
 // A mark looks unheld if the request went on during the hold, or if nothing ties the answer to its reply.
 //
+// A hold can cause or end a row's doubts, so they never leave a trial out. A sham with one looks held, and a
+// mark with one looks unheld.
+//
 // Invariant: if the answer doesn't wait for the reply, then a trial that looks unheld as a sham does so as a
 // mark too, unless the kernel's witness is wrong. docs/internals/dependencies.md gives the argument.
 #pragma once
@@ -30,13 +33,14 @@ struct StepBet {
 };
 
 // The bets that one reply offers to the ways through it. A way's reach is how late a slow first reply is sure
-// to be able to make this one, whatever the timeouts below have cut short and the sleeps have absorbed.
+// to be able to make this one, whatever timeouts and rivals below cut short and the sleeps have absorbed.
 struct StepBets {
   static constexpr Offset kEndless = INT32_MAX;
 
   StepBet at_once;
   StepBet released;
   StepBet out_of_reach;    // in its place, if the way's reach is too short for this request
+  StepBet doubted;         // for a way that may have led to another reply
   Offset least_reach = 0;  // for most requests of its kind. It chooses the test, so no coin may change it
   Offset patience = 0;     // as in CallTrace
   Offset rest = 0;         // from the reply to the answer
@@ -67,14 +71,16 @@ struct LinkedCall {
   HoldsNeeded needed;
   bool went_on = false;      // of a mark
   bool traced = false;       // it is linked, as such calls usually are, and those links are borne out
-  bool has_rival = false;    // it seems released, but a slower call may have ended its wait
+  bool is_refuted = false;   // it seems released, but a slower call or its kind's holds say otherwise
   bool passes = false;       // it is prompt or linked, holds can test its kind, and its own hold didn't fail
   bool wants_marks = false;  // more marks may give its kind a margin, or show whether that absorbs delays
   StepBets bets;
   Obstacle obstacle = Obstacle::kNone;  // why holds can't test it. It is only for operators
 
   const Lateness& lateness() const { return habit->kind(kind).lateness(); }
-  bool linked() const { return row.witness >= Witness::kLinked; }
+  bool linked() const { return row.witness >= Witness::kLinked && !row.bypassed; }
+  // Whether it is linked only as CallTrace::after_hint says, which is enough for a trace.
+  bool follows_hint() const { return !linked() && row.after_hint >= Witness::kLinked; }
 };
 
 // `calls` are all of one answered request's, by rising `called`. It learns nothing.

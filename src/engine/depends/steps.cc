@@ -123,6 +123,11 @@ bool Steps::IsAhead(ServiceId origin) const {
                              [](const auto& entry) { return entry.second.steps[0].statistic > 0; });
 }
 
+bool Steps::HasWays(ServiceId origin, Micros now) const {
+  return std::ranges::any_of(Find(origin).chains,
+                             [&](const auto& entry) { return !entry.second.IsRare(now); });
+}
+
 std::optional<Steps::Proof> Steps::Prove(ServiceId origin, double threshold) const {
   for (const auto& [through, chain] : Find(origin).chains) {
     if (chain.Weakest().statistic < threshold) continue;

@@ -91,6 +91,8 @@ class Steps {
   std::optional<Proof> Prove(ServiceId origin, double threshold) const;
   // The weakest step of the chain that is nearest to a proof, if any bets were made.
   std::optional<pb::TestRecord::Part> Nearest(ServiceId origin) const;
+  // Whether requests run any chain from there often enough for holds to test it.
+  bool HasWays(ServiceId origin, Micros now) const;
   bool IsSettled(ServiceId origin) const { return Find(origin).settled; }
   // Adds what the open tests need.
   void AddNeeds(const Market& market, Needs& needs) const;

@@ -11,6 +11,7 @@
 #include "engine/mapper/claims/review.h"
 #include "engine/mapper/common/timestamps.h"
 #include "engine/mapper/draw_map.h"
+#include "engine/mapper/gains/consumers.h"
 #include "engine/mapper/gains/dependencies.h"
 #include "engine/mapper/plans/briefer.h"
 #include "engine/mapper/plans/planner.h"
@@ -116,6 +117,16 @@ struct Mapper::State {
         until);
   }
 
+  void DoubtFormerConsumers(Micros now) {
+    const absl::btree_set<ServiceId> former = dependencies.DoubtFormerConsumers(*catalog, inventory, now);
+    if (former.empty()) return;
+    const auto is_their_wait = [&](ClaimKey key) {
+      return KindOf(key) == ClaimKind::kWaits && former.contains(FromOf(key));
+    };
+    ledger.DropTests([&](ClaimKey key, Micros /*learned*/) { return is_their_wait(key); });
+    claims.Doubt([&](const Claim& claim) { return is_their_wait(claim.key()); }, now);
+  }
+
   void AbsorbDoubts(const pb::HostReport& report, Micros at) {
     for (const ServiceId service : identities.Absorb(report, catalog->ServicesOn(report.host()), at)) {
       // Its callers' reports may have come first.
@@ -197,7 +208,7 @@ struct Mapper::State {
       if (!shard.Has(FromOf(evidence.claim()))) continue;
       if (IsTested(KindOf(evidence.claim()))) {
         ledger.Add(evidence, host, at, claims);
-      } else {
+      } else if (!evidence.of_consumer() || IsConsumer(FromOf(evidence.claim()), *catalog, inventory, now)) {
         dependencies.Add(evidence, report.span());
       }
     }
@@ -347,6 +358,7 @@ RoundResult Mapper::Decide(Micros now) {
   state.inventory.former_nodes().Follow(state.options.node_sockets, now);
   state.inventory.FollowHosts(*state.catalog, now);
   RoundResult result;
+  state.DoubtFormerConsumers(now);
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.dedications.Publish(*state.catalog, state.claims);
   state.ReviewIfDue(now, result.tests);

@@ -15,7 +15,7 @@ namespace ripplemap {
 namespace {
 
 constexpr uint32_t kStateFormat = 4;
-constexpr uint32_t kWaitRules = 3;
+constexpr uint32_t kWaitRules = 4;
 constexpr uint32_t kDedicationRules = 1;
 
 std::string ChecksumOf(std::string_view bytes) {
@@ -126,7 +126,8 @@ void MakeStale(pb::MapperState::Claim& claim) {
 }
 
 // Up to release 0.4.0, any message or a connection's end could pass for an answer, and a chain's upper steps
-// had no test of their own. In 0.5.0, one connection's evidence showed the answers of others.
+// had no test of their own. In 0.5.0, one connection's evidence showed the answers of others. In 0.6.0,
+// a hint, an acknowledged push or a standby's loop passed for an answer, and true steps made false chains.
 void DoubtWaits(pb::MapperState& state) {
   DropQuestions(ClaimKind::kWaits, state);
   for (pb::MapperState::Claim& claim : *state.mutable_claims()) {

@@ -71,7 +71,7 @@ TEST_F(SavedStateTest, WaitsAndDependenciesUnderOlderRulesAreStale) {
     claim.mutable_edge()->set_kind(std::string(NameOf(kind)));
   }
   const uint32_t todays = state.wait_rules();
-  for (const uint32_t rules : {todays, 2U, 1U, 0U}) {
+  for (const uint32_t rules : {todays, 3U, 2U, 1U, 0U}) {
     const bool older = rules != todays;
     state.set_wait_rules(rules);
     mapper_->Restore(WithChecksum(state));

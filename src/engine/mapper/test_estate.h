@@ -144,6 +144,7 @@ class EstateTest : public testing::Test {
     if (host != kApp) return report;
     report.mutable_evidence()->Assign(evidence_.begin(), evidence_.end());
     *report.mutable_wishes() = wishes_;
+    *report.mutable_calls() = calls_;
     return report;
   }
   void Prove(ClaimKey claim = kFrontCallsStore) {
@@ -158,8 +159,9 @@ class EstateTest : public testing::Test {
   Sensor sensor_ = Sensor::kOwners;
   std::map<HostId, std::vector<pb::HostSummary::Flow>> flows_ = {{kApp, {CallsBy({kFront}, kStore)}},
                                                                  {kData, {}}};
-  std::vector<pb::Evidence> evidence_;  // these two are kApp's
+  std::vector<pb::Evidence> evidence_;  // these three are kApp's
   pb::Wishes wishes_;
+  pb::HostCalls calls_;
   std::map<HostId, pb::IdentityDoubt> doubts_;
 
   pb::Map map_;

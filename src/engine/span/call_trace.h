@@ -43,13 +43,22 @@ struct CallTrace {
   Offset replied = 0;        // when the reply was there to be read
   Offset resumed = kNever;   // when the request's work first went on after `replied`
   Offset answered = kNever;  // when the answer was sent
-  Offset patience = 0;       // for this long after `replied`, no timer of the process was due
+  Offset patience = 0;       // for this long after `replied`, no timer or other call could end the wait
   Carrier call = Carrier::kNetwork;
   Carrier request = Carrier::kNetwork;
   Witness witness = Witness::kUnknown;
-  // The links from the answer lead back to the request on its own connection, so it is an answer, and no
-  // push.
-  bool closed = false;
+  bool closed = false;  // the links from the answer lead back to the request on its own connection
+  // The process was not seen waiting for the request, which may be the acknowledgement of a push.
+  bool unasked = false;
+  // The server went on with a message that doesn't follow from this reply. Either may be the real answer.
+  bool bypassed = false;
+  // A later message on the call's connection shares its link, and may be the reply to another call.
+  bool mingled = false;
+  // The answer's sender didn't sleep after the reply, so nothing was there to absorb a delay.
+  bool worked_through = false;
+  // Where the answer is bypassed, and so may be a hint: this reply's part in the turn's last message, or
+  // in one just like it. That may be a push, and proves nothing. With kIgnored, the client had gone on.
+  Witness after_hint = Witness::kUnknown;
 
   friend bool operator==(const CallTrace&, const CallTrace&) = default;
 };

@@ -34,10 +34,17 @@ enum Packed : uint8_t {
 // The places of the flags' fields.
 constexpr int kRequestShift = 3;
 constexpr int kCallShift = 5;
+constexpr int kAfterHintShift = 12;
 constexpr uint32_t kWitnessMask = 3;
 constexpr uint32_t kCarrierMask = 3;
 constexpr uint32_t kClosed = 1 << 2;
 constexpr uint32_t kNeverResumed = 1 << 7;
+// Agents up to 0.6.0 set none of these. Each is stored as the absence of a doubt, so their rows prove no
+// wait.
+constexpr uint32_t kAsked = 1 << 8;
+constexpr uint32_t kNotBypassed = 1 << 9;
+constexpr uint32_t kNotMingled = 1 << 10;
+constexpr uint32_t kWorkedThrough = 1 << 11;
 
 using Writers = std::array<PackedWriter, kPackedColumns>;
 using Readers = std::array<PackedReader, kPackedColumns>;
@@ -105,7 +112,10 @@ uint32_t FlagsOf(const CallTrace& trace) {
   return static_cast<uint32_t>(trace.witness) | (trace.closed ? kClosed : 0) |
          static_cast<uint32_t>(trace.request) << kRequestShift |
          static_cast<uint32_t>(trace.call) << kCallShift |
-         (trace.resumed == CallTrace::kNever ? kNeverResumed : 0);
+         (trace.resumed == CallTrace::kNever ? kNeverResumed : 0) | (trace.unasked ? 0 : kAsked) |
+         (trace.bypassed ? 0 : kNotBypassed) | (trace.mingled ? 0 : kNotMingled) |
+         (trace.worked_through ? kWorkedThrough : 0) |
+         static_cast<uint32_t>(trace.after_hint) << kAfterHintShift;
 }
 
 Carrier CarrierIn(uint32_t bits) {
@@ -175,6 +185,11 @@ void DecodeTraces(std::string_view bytes, Batch& batch) {
     const uint32_t flags = columns[kFlags].Get();
     trace.witness = static_cast<Witness>(flags & kWitnessMask);
     trace.closed = (flags & kClosed) != 0;
+    trace.unasked = (flags & kAsked) == 0;
+    trace.bypassed = (flags & kNotBypassed) == 0;
+    trace.mingled = (flags & kNotMingled) == 0;
+    trace.worked_through = (flags & kWorkedThrough) != 0;
+    trace.after_hint = static_cast<Witness>(flags >> kAfterHintShift & kWitnessMask);
     trace.request = CarrierIn(flags >> kRequestShift);
     trace.call = CarrierIn(flags >> kCallShift);
     std::tie(trace.reply, trace.replied) = replies.Get(columns);

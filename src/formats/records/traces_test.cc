@@ -64,7 +64,12 @@ TEST(TraceTable, AnyRowsSurvive) {
              .call = static_cast<Carrier>(random() % 3),
              .request = static_cast<Carrier>(random() % 3),
              .witness = static_cast<Witness>(random() % 4),
-             .closed = random() % 2 == 0};
+             .closed = random() % 2 == 0,
+             .unasked = random() % 2 == 0,
+             .bypassed = random() % 2 == 0,
+             .mingled = random() % 2 == 0,
+             .worked_through = random() % 2 == 0,
+             .after_hint = static_cast<Witness>(random() % 4)};
   }
   const std::string bytes = EncodeBatch(batch);
   EXPECT_THAT(DecodeForAnalysis(bytes).traces, testing::UnorderedElementsAreArray(batch.traces));

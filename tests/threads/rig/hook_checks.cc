@@ -89,12 +89,12 @@ bool AServerIsKnownWithoutABacklog(Watch& watch) {
 }
 
 bool ASocketClosesWhenItCanTakeInNoMore(Watch& watch) {
-  const auto [client, server] = ConnectOverLoopback();
+  const std::array<Descriptor, 2> ends = ConnectOverLoopback();
   const auto closes = [&](const std::function<void(int)>& act) {
-    return !watch.During(kSocketCloses, [&, fd = client.get()] { act(fd); }).empty();
+    return !watch.During(kSocketCloses, [&] { act(ends[0].get()); }).empty();
   };
   return !closes([](int fd) { shutdown(fd, SHUT_WR); }) && closes([](int fd) { shutdown(fd, SHUT_RDWR); }) &&
-         closes([other = server.get()](int fd) { dup2(other, fd); });
+         closes([&](int fd) { dup2(ends[1].get(), fd); });
 }
 
 bool EachPeriodOfASignalsTimerIsSeen(Watch& watch) {

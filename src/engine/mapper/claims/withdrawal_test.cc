@@ -37,5 +37,24 @@ TEST_F(DoubtedDependency, StaysStaleForItsRetestWhereAgentsRecord) {
   EXPECT_TRUE(map_.edges(0).stale());
 }
 
+// Today's rules find nothing to test, so no hold is ever asked for.
+TEST_F(DoubtedDependency, LeavesAfterADayOfCallsThatLeadToNoAnswer) {
+  Upgrade(Sensor::kOwners);
+  pb::HostCalls::Calls& calls = *calls_.add_calls();
+  calls.add_callers(kFront);
+  calls.add_callees(kStore);
+  calls.add_quiet_spans(0);
+  pb::Evidence followed = MarksFor(ClaimOf(kFront, ClaimKind::kDepends, kStore), 0);
+  followed.mutable_links()->set_calls(600);
+  // Rounds are rare here, and only a few minutes count between two reviews.
+  for (Micros time = 0; time < 7 * kDay; time += kMinute) {
+    ASSERT_TRUE(time > kDay - kHour || map_.edges_size() == 1);
+    evidence_ = {followed};
+    Pass(kMinute);
+  }
+  EXPECT_EQ(map_.edges_size(), 0);
+  EXPECT_EQ(tests_.back().grounds(), "unconfirmed");
+}
+
 }  // namespace
 }  // namespace ripplemap

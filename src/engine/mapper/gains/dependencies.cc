@@ -10,6 +10,7 @@
 #include "engine/mapper/claims/review.h"
 #include "engine/mapper/common/retest.h"
 #include "engine/mapper/common/timestamps.h"
+#include "engine/mapper/gains/consumers.h"
 #include "engine/pairing/pairing.h"
 #include "engine/span/believed_span.h"
 #include "engine/stats/recompute.h"
@@ -138,6 +139,20 @@ void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros
       },
       until);
   claims_lack_tests_ = true;
+}
+
+absl::btree_set<ServiceId> Dependencies::DoubtFormerConsumers(const Catalog& catalog,
+                                                              const Inventory& inventory, Micros now) {
+  absl::btree_set<ServiceId> former;
+  for (auto& [id, service] : services_) {
+    if (!service.dependent.is_consumer() || !TakesRequests(id, catalog, inventory)) continue;
+    service.dependent = {};
+    former.insert(id);
+  }
+  if (former.empty()) return former;
+  claims_.Doubt([&](const Claim& claim) { return former.contains(FromOf(claim.key())); }, now);
+  claims_lack_tests_ = true;
+  return former;
 }
 
 void Dependencies::Decide(const Sources& sources, std::vector<pb::TestRecord>& records) {
@@ -303,10 +318,14 @@ Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
 }
 
 // Whether trials have just been made at every step of some chain. A host that rests, or is paused, makes
-// none.
+// none. Nor is any asked for where the followed requests have no way to test, so there the calls are enough.
 bool Dependencies::MayBeRetested(ClaimKey key, const Sources& sources) const {
+  const Micros lately = sources.now - kLongestChain;
+  const auto service = services_.find(FromOf(key));
+  const bool has_no_way = service != services_.end() && service->second.dependent.followed() > lately &&
+                          !service->second.dependent.steps().HasWays(ToOf(key), sources.now);
   const auto is_tried = [&](const CallGraph::Link& link) {
-    return std::max(link.tried, link.uncounted) > sources.now - kLongestChain;
+    return std::max({link.tried, link.uncounted, has_no_way ? link.made : 0}) > lately;
   };
   return calls_.ChainOf(FromOf(key), ToOf(key), is_tried, [](ServiceId) { return true; }) ==
          CallGraph::Chain::kMade;

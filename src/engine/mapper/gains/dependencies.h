@@ -40,6 +40,10 @@ class Dependencies {
   void ForgetDroppedServices(const Catalog& catalog);
   // What has been learned of these services since then may have been of other workloads, until `until`.
   void Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until);
+  // Drops what was learned of the services that were taken for consumers and have since had requests, and
+  // puts their claims in doubt. Returns those services.
+  absl::btree_set<ServiceId> DoubtFormerConsumers(const Catalog& catalog, const Inventory& inventory,
+                                                  Micros now);
   // Draws conclusions.
   void Decide(const Sources& sources, std::vector<pb::TestRecord>& records);
 

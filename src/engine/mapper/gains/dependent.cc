@@ -29,7 +29,7 @@ namespace {
 
 // It rises with each change of what is saved, or of what that means. Tests can be made again, so no release
 // reads another's.
-constexpr uint32_t kLayout = 28;
+constexpr uint32_t kLayout = 29;
 
 void CountLosses(const pb::Tally& bets, int64_t& lost) {
   const Tally tally(bets);
@@ -51,6 +51,8 @@ void serialize(Archive& archive, Tally& tally) {
 
 void Dependent::Add(const pb::Evidence& evidence, SpanId span) {
   steps_.Add(evidence, span);
+  is_consumer_ |= evidence.of_consumer();
+  followed_ = SpanStart(span);
   Study& study = studies_.try_emplace(ToOf(evidence.claim()), Study{.opened = SpanStart(span)}).first->second;
   if (!study.retested) return;
   study.lost.resize(std::max<size_t>(study.lost.size(), evidence.steps_size() + 1));
@@ -113,7 +115,7 @@ Retest Dependent::RetestOf(ServiceId dependency) const {
 std::string Dependent::Save() const {
   std::ostringstream bytes;
   cereal::BinaryOutputArchive archive(bytes);
-  archive(kLayout, steps_, studies_);
+  archive(kLayout, steps_, studies_, is_consumer_);
   return std::move(bytes).str();
 }
 
@@ -124,7 +126,7 @@ void Dependent::Load(std::string_view bytes) try {
   archive(layout);
   if (layout != kLayout) return;
   Dependent loaded;
-  archive(loaded.steps_, loaded.studies_);
+  archive(loaded.steps_, loaded.studies_, loaded.is_consumer_);
   *this = std::move(loaded);
 } catch (const std::exception&) {
   // The claims are stored apart, and are tested again.

@@ -47,6 +47,10 @@ class Dependent {
   // Drops all that is known of the pair.
   void Forget(ServiceId dependency);
 
+  // Whether any of its evidence holds only for a consumer.
+  bool is_consumer() const { return is_consumer_; }
+  // The last span in which its threads were followed, or 0.
+  Micros followed() const { return followed_; }
   const Steps& steps() const { return steps_; }
   Steps& steps() { return steps_; }
   std::map<ServiceId, Study>& studies() { return studies_; }
@@ -60,6 +64,8 @@ class Dependent {
  private:
   Steps steps_;
   std::map<ServiceId, Study> studies_;  // by dependency
+  bool is_consumer_ = false;
+  Micros followed_ = 0;  // it is not saved
 };
 
 }  // namespace ripplemap

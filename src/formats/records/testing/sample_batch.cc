@@ -17,7 +17,8 @@ auto Fields(const CensusRecord& entry) { return entry; }
 auto Fields(const CallTrace& trace) {
   return std::tuple(trace.owner, trace.unix_server, trace.reply, trace.answer, trace.called, trace.patience,
                     trace.replied, trace.resumed, trace.answered, trace.call, trace.request, trace.witness,
-                    trace.closed);
+                    trace.closed, trace.unasked, trace.bypassed, trace.mingled, trace.worked_through,
+                    trace.after_hint);
 }
 
 auto Fields(const FlowRecord& flow) {

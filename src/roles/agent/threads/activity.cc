@@ -172,6 +172,10 @@ void Activity::Wake(const ThreadEvent& event) {
     NoteSleep(thread, thread.sleep);
     thread.sole = {};
   }
+  if (!thread.sleep.PollsLock()) {
+    const Rousing own = {now, thread.sleep.deadline, thread.sleep.IsPoll() && !thread.sleep.inside};
+    thread.rousing = waker != nullptr ? waker->rousing : own;
+  }
   if (waker != nullptr) {
     const Request* request = RequestOf(waker->input);
     if (request != nullptr && request->reader == event.thread && thread.sleep.inside &&
@@ -180,6 +184,11 @@ void Activity::Wake(const ThreadEvent& event) {
     WakeByThread(thread, *waker, now);
   } else if (const Timer* timer = DueTimer(thread, now)) {
     if (!thread.sleep.inside && timer->input != thread.input) thread.TakeUp(timer->input);
+    // A loop that gives its client until its next turn to speak takes that turn anyway.
+    Request* request = RequestOf(thread.input);
+    if (request != nullptr && !request->has_calls && !thread.sleep.PollsLock() &&
+        request->awaited_until - kTimerMargin < now)
+      request->awaited_until = 0;
   } else {
     if (awake_.empty()) {
       burst_ = {now, std::min(deadlines_.empty() ? kNever : *deadlines_.begin(), FirstTimer())};

@@ -37,8 +37,11 @@ struct Call {
   Step step;
   uint64_t sender = 0;
   Nanos sent = 0;
-  bool blocks = false;  // the last caller that had to wait on this socket slept on it alone
-  Nanos untimed = 0;    // how long after an earlier call on this socket the process's first timer was due
+  bool blocks = false;   // the last caller that had to wait on this socket slept on it alone
+  Nanos untimed = 0;     // how long after an earlier call on this socket the process's first timer was due
+  uint32_t number = 0;   // among its request's
+  bool is_tail = false;  // it is short, and follows from its socket's last reply, as an acknowledgement does
+  std::shared_ptr<Request> behind;  // whose call was out before it on its socket
 };
 
 // Each method takes the event that it is about. Events must come in order, with none missing.
@@ -90,6 +93,13 @@ class Activity {
     Ground ground = Ground::kNone;
   };
 
+  // The sleep whose end, from outside the process or by a timer, set a row of wake-ups going.
+  struct Rousing {
+    Nanos at = 0;
+    Nanos deadline = 0;
+    bool by_loop = false;  // it was an idle poll of several files, which will be made again
+  };
+
   struct Timer {
     Nanos deadline = kNever;
 
@@ -120,6 +130,7 @@ class Activity {
     Sleep sleep;                       // its latest
     Sleep roused_from;                 // the one that something outside the process last ended
     Nanos roused = 0;                  // when that was, if it has neither read nor sent since
+    Rousing rousing;                   // that led to its latest wake-up
     Nanos woken_early = 0;             // before it had quite gone to sleep
 
     Nanos waited = 0;              // when its last sleep ended, but for a lock
@@ -172,6 +183,7 @@ class Activity {
   void ReadInBurst(const Thread& thread, const std::shared_ptr<Input>& input, const Call* call);
   Ground GroundOf(const Thread& thread, const Actor& actor, Nanos now) const;
   bool HasRival(const Input& input) const;
+  Nanos AwaitedUntil(const ThreadEvent& read, Nanos arrived);
 
   absl::flat_hash_map<uint32_t, std::unique_ptr<Thread>> threads_;
   absl::flat_hash_map<uint64_t, Goroutine> goroutines_;

@@ -93,7 +93,18 @@ bool Activity::Read(const ThreadEvent& read, const std::shared_ptr<Input>& input
   return woke;
 }
 
+// A server that pushes at its own pace reads its acknowledgements when it gets round to them.
+Nanos Activity::AwaitedUntil(const ThreadEvent& read, Nanos arrived) {
+  const Rousing& rousing = Find(read.thread).rousing;
+  if (Coincide(rousing.at, arrived)) return rousing.deadline;
+  const bool was_parked = read.goroutine != 0 && goroutines_[read.goroutine].awaited == read.object;
+  const bool was_busy = rousing.by_loop && rousing.at < arrived;
+  if (was_parked || was_busy) return kNever;
+  return read.time - arrived < kBriefRun ? read.time : 0;
+}
+
 void Activity::ReadRequest(const ThreadEvent& read, const std::shared_ptr<Input>& input) {
+  input->request->awaited_until = AwaitedUntil(read, input->arrived);
   Read(read, input);
   Thread& thread = Find(read.thread);
   ActorIn(read, thread).handles = input->request;
@@ -160,6 +171,7 @@ void Activity::NoteAnswer(const ThreadEvent& send, Request& request) {
     *taken_over_ = send.time;
   Thread& thread = Find(send.thread);
   thread.least_deep_since_answer = 0;
+  request.sender_woke = send.goroutine != 0 ? send.time : thread.waited;  // a goroutine's sleeps are unseen
   Actor& actor = ActorIn(send, thread);
   request.in_program_order = actor.handles.get() == &request;
   if (request.in_program_order) actor.handles = nullptr;

@@ -4,15 +4,11 @@
 #include <array>
 #include <cstdint>
 #include <memory>
-#include <utility>
-#include <vector>
 
 #include "engine/span/call_trace.h"
+#include "roles/agent/threads/rivals.h"
 
 namespace ripplemap::threads {
-
-using Nanos = int64_t;  // by the monotonic clock
-inline constexpr Nanos kNever = INT64_MAX;
 
 // These three are fitted. journal/kernel-witnesses.md says what each guards against.
 // A timer this near may have been what let the work go on. No hold may last longer.
@@ -30,7 +26,12 @@ struct Request {
   Carrier carrier = Carrier::kNetwork;
   uint64_t socket = 0;
   uint64_t reader = 0;   // the thread or goroutine
+  uint32_t bytes = 0;    // of its first read
   Nanos usual_wait = 0;  // of a delivery: for the earlier messages on its connection
+  // Until when the process would have waited for it. It is 0 if the process was not seen to wait, or if a
+  // timer that came no sooner set the work going.
+  Nanos awaited_until = 0;
+  bool follows_awaited = false;  // its connection's last request was, so this one may just have queued
   bool has_calls = false;
   bool abandoned = false;       // no answer can follow
   bool muddled = false;         // another request may have overlapped it, or events were lost
@@ -39,12 +40,23 @@ struct Request {
   Nanos answered = kNever;
   Nanos last_answered = kNever;  // when the answer's last piece was sent
   uint32_t answer = 0;
+  const Input* answers_cause = nullptr;  // it is only compared
+  bool follows_reply = false;            // that cause is one of its replies
   // TLS 1.3's tickets come first if the handshake's end and the request are read together. So on a
   // connection's second turn, what is sent before any call is the answer only if nothing is sent after one.
   bool provisional = false;
-  // From when to when each call was out that it closed with no reply, as the loser of a hedge.
-  std::vector<std::pair<Nanos, Nanos>> cancelled;
+  Rivals calls;
   bool closed = false;
+  Nanos sender_woke = 0;  // when the last sleep of the answer's sender had ended
+  // The sends on its connection after the answer, but for those that only finish that.
+  uint32_t later_sends = 0;
+  uint32_t readers_later_sends = 0;
+  uint32_t answer_bytes = 0;
+  // Sends of one length are more likely the answers to requests that came together than a hint and an answer.
+  // That says nothing if the request had that length too.
+  bool sends_differ = false;
+  bool is_over = false;           // its client has spoken again, or its connection has closed
+  bool was_taken = false;         // some row of it has left the linker
   bool in_program_order = false;  // its reader answered it without leaving its job
   // When its process last had a request answered by another than the reader that had blocked for it.
   std::shared_ptr<const Nanos> taken_over;
@@ -85,7 +97,12 @@ struct Input {
   Nanos arrived = 0;                 // of the latest piece
   bool blocked_reader = false;       // the request's reader made the call, and slept on its socket alone
 
-  Nanos first_timer = 0;     // had it not come, no timer of the process could have ended the wait before then
+  Nanos first_timer = 0;  // had it not come, no timer of the process could have ended the wait before then
+  // Of a message with no call of its own: the reply before it on its connection, which it may go on with.
+  std::shared_ptr<Input> rest_of;
+  uint32_t pieces = 0;
+  bool doubled = false;      // sends have overlapped on its connection, so each piece may be another's reply
+  bool contested = false;    // it is `overlapped` by the call of a request that was still open
   bool held_reader = false;  // the request's reader waited for it, and so could take no other request
   bool overlapped = false;  // other requests' calls were open on its socket, and may have been answered first
   // It came before the process slept again, so it shares the ground of what set its call off, and has none
@@ -95,6 +112,9 @@ struct Input {
   // What the walk back from an answer found.
   bool linked = false;
   Ground ground = Ground::kNone;
+  uint32_t later_sends = 0;                // those of its request's that followed from it too
+  Witness after_hint = Witness::kUnknown;  // as in CallTrace, for the later send with the next number
+  uint32_t last_later_send = 0;
   bool strayed = false;  // it led to another request's answer, so its call may be that one's
 };
 

@@ -5,6 +5,9 @@
 // its reply can be held. When the answer leaves, a walk back through those steps gives each reply its
 // witness.
 //
+// The first send after a request is taken for its answer, but may only be a hint. So every later send of that
+// turn must follow from a reply too, or that reply is bypassed.
+//
 // Where requests overlap on a connection, a send answers the one that it is linked to, and replies are taken
 // to come in order. If they don't, the walk meets another request, and gives no witness.
 //
@@ -67,13 +70,18 @@ class Linker {
     absl::InlinedVector<Call, 1> calls;                         // that await their replies
     Call replied;                                               // the call of `input`
     std::optional<Call> dial;                                   // until the first send
-    uint32_t pieces = 0;                                        // of `input`
     uint32_t datagram = 0;                                      // the name of the next one
     uint32_t replies = 0;
     Nanos usual_wait = 0;   // for a message, since the last one or since the call
     Nanos usual_cycle = 0;  // from one message to the next
     bool shared = false;    // requests, or the calls of different ones, have overlapped
+    bool doubled = false;   // as in Input
+    bool cancels = false;   // calls have been followed by what may be HTTP/2's RST_STREAM
     ControlFrames frames;
+    std::shared_ptr<Request> answered;  // last
+    uint32_t sent_from = 0;             // the name and the length of the last send
+    uint32_t sent_bytes = 0;
+    bool is_full = false;  // it has been so since that answer, so further sends are the rest of it
   };
 
   struct Process {
@@ -94,13 +102,21 @@ class Linker {
     std::shared_ptr<Input> reply;
     CallTrace row;  // without its times, and all that depends on the answer
     Nanos called, replied, resumed, read;
+    uint32_t call;     // its number among its request's
+    uint32_t ordinal;  // from 1
   };
 
-  void Restart(Process& process);
+  void Restart(Process& process) const;
   void ReadRequest(Process& process, Socket& socket, const ThreadEvent& read);
   static void Open(Socket& socket, const ThreadEvent& read, Carrier carrier);
-  static void Answer(Process& process, Socket& socket, const ThreadEvent& send, const Step& step,
-                     uint32_t name);
+  // Returns the request that the send answers, if any.
+  static std::shared_ptr<Request> Answer(Process& process, Socket& socket, const ThreadEvent& send,
+                                         const Step& step, uint32_t name);
+  void AnswerOrGoOn(Process& process, Socket& socket, const ThreadEvent& send, const Step& step,
+                    uint32_t name);
+  static void EndOvertaken(Socket& socket, const ThreadEvent& send, Call& next);
+  static void Dial(Process& process, const ThreadEvent& event);
+  static void NoteCancels(Socket& socket, const ThreadEvent& send);
   void ReadReply(Process& process, Socket& socket, const ThreadEvent& read);
   void BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived);
   void List(const Socket& socket, const ThreadEvent& read, const CallTrace& row, bool woke);
@@ -112,6 +128,9 @@ class Linker {
   absl::flat_hash_map<uint16_t, Process> processes_;
   absl::flat_hash_map<uint64_t, UnixReply> unix_replies_;  // by the client's socket
   std::vector<Piece> pieces_;
+  // By owner: when it last went on with an answer whose rows had been taken.
+  absl::flat_hash_map<uint32_t, Nanos> went_on_late_;
+  Nanos now_ = 0;
   uint32_t next_name_;
   uint64_t events_ = 0;
   uint64_t gaps_ = 0;

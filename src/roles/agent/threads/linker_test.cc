@@ -117,7 +117,8 @@ TEST_F(LinkerTest, AHandlerThatBlocksIsReleasedByEachOfItsCalls) {
                                       .answered = 20020,
                                       .patience = Rows().at(kB).patience,
                                       .witness = kReleased,
-                                      .closed = true}));
+                                      .closed = true,
+                                      .worked_through = true}));
 }
 
 TEST_F(LinkerTest, AHandlerThatSoonGivesUpMayBeQuickerWithoutTheReply) {
@@ -541,6 +542,271 @@ TEST_F(LinkerTest, AReplyReleasesNothingWhileARivalIsOutThatIsThenCancelled) {
     Send(kMain, kClient);
     EXPECT_EQ(WitnessOf(kB), is_rival ? kLinked : kReleased);
   }
+}
+
+class TurnTest : public LinkerTest {
+ protected:
+  // Unlike Send(), it names each message by its place in the stream. The socket takes `taken` of its bytes.
+  void Say(uint32_t taken = 100) {
+    Add(kMain, kSocketSends, {.object = kClient, .name = sent_, .bytes = 100, .how = kTcpServer});
+    sent_ += taken;
+  }
+  void Await(uint64_t socket) {
+    Loop();
+    Receive(kMain, socket);
+  }
+  // Calls B and C at once, and sends a message on B's reply.
+  void SendHint() {
+    BeginInLoop();
+    Send(kMain, kB);
+    Send(kMain, kC);
+    Await(kB);
+    Say();
+  }
+
+  uint32_t sent_ = 1000;
+};
+
+TEST_F(TurnTest, AHintIsBypassedByTheMessageAfterIt) {
+  SendHint();
+  Await(kC);
+  Say();
+  EXPECT_TRUE(Rows().at(kB).bypassed);
+  EXPECT_EQ(Rows().at(kC).after_hint, kReleased);
+}
+
+TEST_F(TurnTest, EvenIfThatHasTheLengthOfAnAlert) {
+  SendHint();
+  Await(kC);
+  Add(kMain, kSocketSends, {.object = kClient, .name = sent_, .bytes = 24, .how = kTcpServer});
+  EXPECT_TRUE(Rows().at(kB).bypassed);
+  EXPECT_EQ(Rows().at(kB).after_hint, kUnknown);
+}
+
+TEST_F(TurnTest, TwoSendsOfOneLengthAreTracedUnlessAllMessagesHaveIt) {
+  for (const uint32_t asked : {100, 36}) {
+    Loop();
+    Pass(3);
+    Wake(kMain);
+    Use(kMain, kSocketReads, kClient, asked);
+    for (const uint64_t callee : {kB, kC}) Send(kMain, callee);
+    for (const uint64_t callee : {kB, kC}) {
+      Await(callee);
+      Say();
+    }
+    EXPECT_TRUE(Rows().at(kB).bypassed);
+    EXPECT_EQ(Rows().at(kB).after_hint, asked == 100 ? kUnknown : kReleased);
+  }
+}
+
+TEST_F(TurnTest, AHintIsBypassedThoughTheClientSpeaksAfterIt) {
+  SendHint();
+  Await(kClient);
+  Await(kC);
+  Say();
+  EXPECT_TRUE(Rows().at(kB).bypassed);
+  EXPECT_EQ(Rows().at(kC).after_hint, kIgnored);
+}
+
+TEST_F(TurnTest, OrIfThatOnlyComesAfterLongWorkInABusyLoop) {
+  KeepBusy();
+  SendHint();
+  Pass(10);
+  Say();
+  EXPECT_TRUE(Rows().at(kB).bypassed);
+}
+
+TEST_F(TurnTest, OnceAMessageHasComeLateATurnMustBeSeenToEnd) {
+  SendHint();
+  EXPECT_FALSE(Rows().at(kB).bypassed);
+  Await(kC);
+  Say();
+  SendHint();
+  EXPECT_TRUE(Rows().at(kB).bypassed);
+  SendHint();
+  Await(kClient);
+  EXPECT_FALSE(Rows().at(kB).bypassed);
+}
+
+TEST_F(TurnTest, ABodyThatFollowsFromTheSameReplyBypassesNothing) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Await(kB);
+  Say();
+  Say();
+  Await(kB);  // a proxy passes on each piece
+  Say();
+  EXPECT_FALSE(Rows().at(kB).bypassed);
+}
+
+TEST_F(TurnTest, NorDoesOneThatABlockedHandlerSendsMuchLater) {
+  KeepBusy();
+  BeginInPool();
+  Block(kMain, kB);
+  Say();
+  Sleep(kMain, kSleepsOnFutex, kDeep, 5);  // for the interpreter's lock
+  Pass(4);
+  Wake(kMain, 999);
+  Say();
+  EXPECT_FALSE(Rows().at(kB).bypassed);
+}
+
+TEST_F(TurnTest, NorDoesOneThatFollowsFromALaterCall) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Await(kB);
+  Say();
+  Send(kMain, kC);
+  Await(kC);
+  Say();
+  EXPECT_FALSE(Rows().at(kB).bypassed);
+  EXPECT_EQ(Rows().at(kC).after_hint, kUnknown) << "that message may be a push after the answer";
+}
+
+TEST_F(TurnTest, NorDoesTheRestOfAnAnswerThatFilledItsSocket) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Await(kB);
+  Say(40);
+  Loop();
+  Pass(10);
+  Wake(kMain);
+  Say();
+  EXPECT_FALSE(Rows().at(kB).bypassed);
+}
+
+TEST_F(TurnTest, AnAcknowledgementThatLayUnreadIsNoRequest) {
+  Sleep(kMain, kSleepsForTime, kPool, 20);
+  const Nanos arrived = now_;
+  Pass(20);
+  Wake(kMain);
+  Add(kMain, kSocketReads, {.instant = arrived, .object = kClient, .bytes = 9, .how = kTcpServer});
+  Block(kMain, kB);
+  Say();
+  EXPECT_TRUE(Rows().at(kB).unasked);
+}
+
+TEST_F(TurnTest, NorIsOneThatWasAwaitedOnlyUntilTheNextPushWasDue) {
+  for (const double timeout_ms : {20, 60'000}) {
+    Sleep(kMain, kSleepsOnFiles, kPool, timeout_ms);
+    Receive(kMain, kClient);
+    Sleep(kMain, kSleepsForTime, kDeep, 17);
+    Pass(17);
+    Wake(kMain);
+    Block(kMain, kB);
+    Say();
+    EXPECT_EQ(Rows().at(kB).unasked, timeout_ms == 20);
+  }
+}
+
+TEST_F(TurnTest, ARequestThatQueuedBehindAPollerWasAskedAllTheSame) {
+  Idle(kMain);
+  Sleep(kHelper, kSleepsInEpoll, kPool);
+  Pass(3);
+  Wake(kHelper);
+  const Nanos arrived = now_ + 1'000'000;
+  Pass(10);
+  Wake(kMain, kHelper);
+  Add(kMain, kSocketReads, {.instant = arrived, .object = kClient, .bytes = 9, .how = kTcpServer});
+  Block(kMain, kB);
+  Say();
+  EXPECT_FALSE(Rows().at(kB).unasked);
+}
+
+TEST_F(TurnTest, TheLoserOfARaceEndsPatienceThoughItComesAfterTheAnswer) {
+  SendHint();
+  Await(kC);
+  EXPECT_EQ(PatienceMs(kB), 3);
+}
+
+TEST_F(TurnTest, SoDoesOneThatIsStillConnecting) {
+  BeginInLoop();
+  Use(kMain, kSocketConnects, kC);
+  Send(kMain, kB);
+  Await(kB);
+  Say();
+  Pass(10);
+  Send(kMain, kC);
+  EXPECT_EQ(PatienceMs(kB), 10);
+}
+
+TEST_F(TurnTest, SoDoesOneOnTheSameConnection) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Send(kMain, kB);
+  Await(kB);
+  Say();
+  Await(kB);
+  EXPECT_EQ(PatienceMs(kB), 3);
+}
+
+TEST_F(TurnTest, ARivalMayBeCancelledByAMessage) {
+  for (const auto& [thread, bytes] : {std::pair(kHelper, 13U), std::pair(kMain, 48U)}) {
+    BeginInLoop();
+    Send(kMain, kC);
+    Send(kMain, kB);
+    Await(kB);
+    Use(thread, kSocketSends, kC, bytes);
+    Say();
+    EXPECT_EQ(WitnessOf(kB), kLinked);
+    Use(kMain, kSocketCloses, kC);
+  }
+}
+
+TEST_F(TurnTest, AShortMessageThatEndsAnExchangeIsNoRival) {
+  BeginInPool();
+  Block(kMain, kC);
+  Use(kMain, kSocketSends, kC, 9);  // as when MySQL's client closes a statement
+  Block(kMain, kB);
+  Block(kMain, kC);
+  Say();
+  EXPECT_EQ(WitnessOf(kB), kReleased);
+}
+
+TEST_F(TurnTest, TheFirstOfTwoRepliesToTwoSendsIsMingled) {
+  for (const int sends : {1, 2}) {
+    BeginInLoop();
+    for (int i = 0; i < sends; ++i) Send(kMain, kB);
+    Await(kB);
+    Await(kB);
+    Say();
+    const std::vector<TimedTrace> rows = linker_.Take(INT64_MAX);
+    ASSERT_EQ(rows.size(), 2);
+    EXPECT_EQ(rows[0].row.mingled, sends == 2);
+    EXPECT_FALSE(rows[1].row.mingled);
+  }
+}
+
+TEST_F(TurnTest, AReplyToEitherOfTwoCallsLinksOnlyWhatCausedBoth) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Send(kMain, kC);
+  Await(kC);
+  Send(kMain, kB);
+  Await(kB);
+  Say();
+  EXPECT_EQ(WitnessOf(kC), kUnknown);
+}
+
+TEST_F(TurnTest, AReplyThatAnOpenRequestMayAwaitIsNotIgnored) {
+  BeginInLoop();
+  Send(kMain, kB);
+  Await(kOtherClient);
+  Send(kMain, kB);
+  Send(kMain, kOtherClient);
+  Await(kB);
+  Await(kB);
+  EXPECT_EQ(WitnessOf(kB), kUnknown);
+}
+
+TEST_F(TurnTest, ASleepBeforeTheAnswerIsNoUnbrokenWork) {
+  BeginInPool();
+  Block(kMain, kB);
+  Sleep(kMain, kSleepsForTime, kDeep, 10);
+  Pass(10);
+  Wake(kMain);
+  Say();
+  EXPECT_FALSE(Rows().at(kB).worked_through);
 }
 
 TEST_F(LinkerTest, ACallAfterAHandshakeBelongsToWhatDialled) {
