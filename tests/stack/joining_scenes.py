@@ -137,9 +137,9 @@ def without_joining() -> None:
     estate.wait_for("the other goes on", lambda: estate.reporting() == 1)
 
 
-def containers_without_joining() -> None:
-    estate = Estate(["data", "users"], joining=False)
-    network, cluster = estate.network, estate.cluster
+def list_a_container(estate: Estate) -> Callable[[], str]:
+    """Lists a container's service, and a rule for another program. Returns what asks for its perimeter."""
+    network = estate.network
     network.add_container("data", "cache", published_port=5002, port=6379)
     network.start_container("data", "cache", *RELAY, ":6379")
     network.start("data", "pay", *RELAY, ":5001")
@@ -149,11 +149,24 @@ def containers_without_joining() -> None:
     catalog["services"] = [{"name": "cache", "port": 5002, "hosts": ["data"]}]
     catalog["adopt"] = [{"unit": "pay"}]
     Path("/run/catalog.json").write_text(json.dumps(catalog))
-    cluster.command("catalog", "apply", "/run/catalog.json")
-    estate.wait_for("a rule adopts", lambda: '"pay"' in json.dumps(estate.map()["catalog"]["services"]))
+    estate.cluster.command("catalog", "apply", "/run/catalog.json")
     ask = "perimeter cache --accept young --deny-doubts all --format nftables"
-    rules = functools.partial(estate.attempt, CLUSTER / "clients/operator", ask)
+    return functools.partial(estate.attempt, CLUSTER / "clients/operator", ask)
+
+
+def containers_without_joining() -> None:
+    estate = Estate(["data", "users"], joining=False)
+    rules = list_a_container(estate)
+    estate.wait_for("a rule adopts", lambda: '"pay"' in json.dumps(estate.map()["catalog"]["services"]))
     estate.wait_for("the container's address is guarded", lambda: f"daddr {CONTAINER_ADDRESS}" in rules())
+
+
+def containers_without_owners() -> None:
+    """An agent with a lesser sensor finds no containers, and `perimeter` should name that risk."""
+    estate = Estate(["data", "users"], {"agent": {"sensor": "requests"}}, joining=False)
+    rules = list_a_container(estate)
+    estate.wait_for("it writes rules", lambda: "dport 5002" in (said := rules()) or "NOT GUARDED" in said)
+    assert "NOT GUARDED" in rules() or f"daddr {CONTAINER_ADDRESS}" in rules(), "the container is open"
 
 
 def removed_nodes() -> None:

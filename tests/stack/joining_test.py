@@ -27,6 +27,10 @@ class JoiningTest(unittest.TestCase):
     def test_rules_adopt_and_containers_are_guarded_with_joining_off(self) -> None:
         play("containers_without_joining")
 
+    @unittest.expectedFailure
+    def test_known_issue_a_perimeter_names_the_risk_of_containers_that_no_agent_can_find(self) -> None:
+        play("containers_without_owners")
+
     def test_a_removed_node_that_boots_again_is_refused_beside_its_namesake(self) -> None:
         play("removed_nodes")
 
