@@ -31,3 +31,15 @@ An answer that has begun is also over after ten minutes of silence. A connection
 ## What it costs
 
 Callers that serve HTTP/2 or UDP get no holds on their calls to a host with no agent, and nor does a process while it works for two services. The simulator models none of this, so its figures for such hosts are too high.
+
+These runs had four cores of a busy machine. The shop has 16 pooled connections, and calls six servers with no agent.
+
+| Run | 0.6.0 | Now |
+| --- | --- | --- |
+| The shop's held calls in 90 s, two runs | 45, 44 | 30, 43 |
+| Its dependencies proved by then, of six | 6, 6 | 2, 6 |
+| A shop behind a Unix socket: its requests held in the worst minute | 6.7% | 0.8% |
+| `ripplemesh faults --no-agent app-north --holder-seconds 110 --seconds 340 --seed 1`: holds by callers | 45, in an earlier run | 45 |
+
+We did not find out why the first run of the shop was slower. The long fault run had 132 faults and kept every promise, with no request held twice and 32 that waited behind a held one.
+Runs of 45 s had 29 holds by callers, and 38 with `--isolate containers`. The broken build `two-holders` was caught. The two tests with softflowd took 99 to 133 s of their 300, and the yardstick was not run.
