@@ -1,5 +1,6 @@
 #include "questions/perimeter/nftables.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -114,8 +115,16 @@ std::string WriteNftables(const Perimeter& perimeter, const Target& target) {
   return nft::Write(guards, nft::Merged(guards));
 }
 
-bool HasRulesFor(std::string_view script, ServiceId id) {
-  return script.find(fmt::format("chain service_{} {{", id)) != std::string_view::npos;
+std::set<std::string> PortsGuardedBy(std::string_view script, ServiceId id) {
+  const std::string jump = fmt::format(" : jump service_{}", id);
+  std::set<std::string> ports;
+  for (std::string_view line :
+       std::vector<std::string>(absl::StrSplit(std::string(script), absl::ByAnyChar(",\n")))) {
+    if (!line.ends_with(jump)) continue;
+    line.remove_suffix(jump.size());
+    ports.emplace(line.substr(line.rfind(' ') + 1));
+  }
+  return ports;
 }
 
 Ruleset ModelOf(const Perimeter& perimeter) {

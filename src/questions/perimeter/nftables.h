@@ -1,6 +1,7 @@
 // A perimeter as a table of nftables rules.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,8 +36,8 @@ inline constexpr std::string_view kUnnotedChain = "unnoted";
 // perimeter names. Throws Error if the target's hosts can't share a file.
 std::string WriteNftables(const Perimeter& perimeter, const Target& target);
 
-// Whether such a script guards the service.
-bool HasRulesFor(std::string_view script, ServiceId id);
+// The ports at which such a script guards the service, as it spells them.
+std::set<std::string> PortsGuardedBy(std::string_view script, ServiceId id);
 
 // A script that deletes the table, if it is there.
 std::string LiftNftables(const Target& target);

@@ -156,8 +156,9 @@ Written WriteForEachHost(const query::Graph& graph, const Question& question,
   for (const Renaming& left : perimeter.left()) {
     const std::string& host = graph.catalog().host(left.host).name();
     if (files.contains(left.host) && std::ranges::count(question.hosts, host) == 0 && !question.trial &&
-        exists(path_of(left.host, false)) && HasRulesFor(ReadFile(path_of(left.host, false)), left.from) &&
-        !HasRulesFor(files.at(left.host), left.from)) {
+        exists(path_of(left.host, false)) &&
+        !std::ranges::includes(PortsGuardedBy(files.at(left.host), left.from),
+                               PortsGuardedBy(ReadFile(path_of(left.host, false)), left.from))) {
       throw Error("no rules are written, since {}. Add it, or lift its rules with --host {}",
                   perimeter.Describe(left), host);
     }

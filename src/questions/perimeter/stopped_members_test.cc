@@ -204,6 +204,30 @@ TEST_F(RenamedMember, AnInstanceThatWasSplitOffKeepsItsRulesUntilItsHostIsNamed)
   EXPECT_THAT(ReadFile(folder_.path() / "one/a.nft"), Not(HasSubstr("4321")));
 }
 
+TEST_F(RenamedMember, SoDoesOneThatWasSplitOffBesideAnotherThatStays) {
+  const auto place = [&](const std::string& second) {
+    Merge(fmt::format(
+        R"(catalog {{ hosts {{ name: "one" addresses: "10.0.9.1" }} hosts {{ name: "two" addresses: "10.0.9.2" }}
+        services {{ name: "s" leased: true instances {{ hosts: "one" traces {{ ports: 4321 }} }}
+                    instances {{ hosts: "one" traces {{ ports: 4322 }} {} }} }}
+        services {{ name: "t" leased: true instances {{ hosts: "one" traces {{ ports: 4322 }} }} }}
+        leases {{ workloads {{ name: "s" }} workloads {{ name: "t" }}
+                  instances {{ id: "1" workload: "s" host: "one" {} }}
+                  instances {{ id: "2" workload: "{}" host: "one" host_ports {{ port: 4322 }} }} }} }})",
+        second == "t" ? heir_ : "", kRunning, second));
+  };
+  place("s");
+  WriteFiles();
+  place("t");
+  EXPECT_THAT([&] { WriteFiles(); }, testing::ThrowsMessage<Error>(HasSubstr("what ran as s is now t")));
+  EXPECT_THAT(ReadFile(folder_.path() / "one/a.nft"), HasSubstr("4322"));
+  question_.hosts = {"one"};
+  WriteFiles();
+  question_.hosts.clear();
+  WriteFiles();
+  EXPECT_THAT(ReadFile(folder_.path() / "one/a.nft"), Not(HasSubstr("4322")));
+}
+
 TEST_F(RenamedMember, ACallThatIsDeclaredByItsOldNameIsAdmitted) {
   Rename(heir_, R"(declared { from: "orders" to: "s" } declared { from: "s" to: "ledger" })");
   EXPECT_TRUE(Perimeter(graph_, {.services = {"t"}})
