@@ -50,6 +50,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [etcd keeps nothing across a restart](disposable-etcd.md)
 - [Proving edges from flow records: the swap](drives.md)
 - [Ending a hold early](ending-a-hold-early.md)
+- [Ending a removed node's keys](ending-a-removed-nodes-keys.md)
 - [An estimate is no ceiling](estimates-and-bounds.md)
 - [When an etcd member may trust its own disk](etcd-members.md)
 - [Exported flows are stored twice before they are judged](exports-are-stored-first.md)
@@ -78,11 +79,13 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A chain of waits is inferred only if the rates leave no way round it](inferred-chains.md)
 - [The injector](injector.md)
 - [Reading the interfaces off the agent's main loop](interfaces-off-the-main-loop.md)
+- [Judging a test's progress by the time that its hosts may hold](judging-progress-by-time-to-hold.md)
 - [Keeping a CPU awake for a hold](keeping-a-cpu-awake.md)
 - [Collectors keep messages for 15 minutes, and the rest for the day](keeping-what-is-read.md)
 - [What it would take to map kept-alive and UDP calls](kept-alive-and-udp-calls.md)
 - [What the kernel can witness of a wait](kernel-witnesses.md)
 - [Joining, renewal and revocation](keys-that-keep-themselves.md)
+- [Holding a call only when its requests are known](known-requests.md)
 - [What the lab showed, and rates while pods move](kubernetes-trials.md)
 - [Watching Kubernetes, and knowing how far the watch is sure](kubernetes-watch.md)
 - [The lab: real processes that leave nothing behind](lab.md)
@@ -135,6 +138,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Running on real machines](real-machines.md)
 - [What real servers taught the engine](real-servers.md)
 - [Testing on real software](real-software.md)
+- [Recording a renaming](recording-a-renaming.md)
 - [Removing an edge](removal.md)
 - [Holds on replies](reply-holds.md)
 - [Request rates, without handshakes](request-rates.md)
@@ -146,6 +150,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Reaching a request's later calls without an owner](routes.md)
 - [Rules for each host, a trial in the kernel, and doubts that the operator decides](rules-for-each-host.md)
 - [Running the package as a new user would](running-under-systemd.md)
+- [Two safe defaults for the budget, measured and not taken](safe-defaults-that-cost-too-much.md)
 - [Mapping hosts whose cores are saturated](saturated-cores.md)
 - [Finding the bottlenecks at full size and at ten times that](scale.md)
 - [Scheduling pulses](scheduling-pulses.md)
@@ -172,8 +177,12 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Evidence that nothing was missed](unseen-traffic.md)
 - [`verify` and `catalog check` at 40,000 services](verify-and-catalogs-at-size.md)
 - [What a collector spends its CPU on](what-a-collector-spends.md)
+- [What a `calls` from `dedicated` must know](what-a-dedication-must-know.md)
+- [What must be known before `A depends D` is published](what-a-depends-needs.md)
+- [What a run of exports leaves to whoever comes next](what-a-run-leaves.md)
 - [A version costs what has changed](what-changed.md)
 - [What exporters send, and what counts as an answer](what-exporters-send.md)
+- [What `no-wait` must know](what-no-wait-must-know.md)
 - [Where the time goes at ten times Kestrel](where-the-time-goes.md)
 - [Which clients may be held](which-clients-may-be-held.md)
 - [Which workload has a socket](which-workload-has-a-socket.md)
@@ -182,11 +191,13 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 
 ## Open
 
-- [A burst on one connection waited behind a hold at no cost to its client's credit](bugs/a-burst-waits-behind-one-hold.md)
+- [On a stalling machine, a consumer's calls are laid to the wrong job](bugs/a-stalled-consumer-takes-a-callee-for-its-queue.md)
 - [A call between an answer and a goodbye is slow to prove](bugs/call-before-a-goodbye-is-slow-to-prove.md)
 - [`cause` names a healthy database in calm minutes](bugs/cause-names-a-healthy-database.md)
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
+- [`perimeter` names no risk for containers that no agent can find](bugs/no-risk-for-containers-that-no-agent-finds.md)
+- [Collectors that turn out to share one machine acknowledge records, though nobody asked for a trial](bugs/one-machine-site-is-a-trial-unasked.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
 - [A service's rates are near 0 just after it gets its name back](bugs/rate-is-low-after-a-name-returns.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
@@ -195,6 +206,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 ## Partly fixed
 
 - [A collector's session that waited to read was never freed](bugs/a-paused-session-outlives-its-server.md)
+- [A witness that is wrong for most calls still proves a wait](bugs/a-wrong-witness-proves-a-wait.md)
 - [`cause` forgets a hang when Ripplemap's own nodes restart](bugs/cause-forgets-a-hang.md)
 - [Each fault left collectors with more connections](bugs/collectors-keep-every-agents-connection.md)
 - [BPF data planes went around the hook, and spans stayed complete](bugs/data-planes-go-around-the-hook.md)
@@ -231,16 +243,23 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 
 ## Fixed
 
+- [A burst on one connection waited behind a hold at no cost to its client's credit](bugs/a-burst-waits-behind-one-hold.md)
 - [A hedged call was proved as a wait](bugs/a-cancelled-rival-has-no-row.md)
 - [A chain's gain ignored a change in its last step](bugs/a-chains-gain-ignores-its-last-step.md)
 - [A service whose every request hung was shown not to wait](bugs/a-close-can-end-an-answer.md)
+- [A doubted edge that nothing could test stayed for good](bugs/a-doubted-edge-that-nothing-tests-stayed.md)
 - [A held call delays any of its caller's open requests](bugs/a-held-call-delays-any-open-request.md)
+- [A hint passed for the answer](bugs/a-hint-passed-for-the-answer.md)
 - [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
+- [A race between two calls was taken to pass any delay](bugs/a-race-passed-any-delay.md)
 - [A port that was used again passed for a pool](bugs/a-reused-port-passes-for-a-pool.md)
 - [A busy chain's holds were mostly thrown away](bugs/a-sample-of-ways-wasted-holds.md)
+- [One port scan left a site's collectors dying for memory](bugs/a-scan-kills-collectors.md)
+- [A standby instance passed for a consumer](bugs/a-standby-passed-for-a-consumer.md)
 - [A tunnel's nameless calls spared every service on its host](bugs/a-tunnel-spares-every-service.md)
 - [A span that was sealed whole had one connection too many](bugs/a-whole-span-has-a-connection-too-many.md)
 - [A command with a letter outside ASCII never matched](bugs/accented-command-never-matched.md)
+- [A false `drives`, if the client acknowledged the first part of an answer](bugs/acknowledged-part-gives-false-drives.md)
 - [Collectors that had lost nothing were taken for two lost disks](bugs/added-collectors-taken-for-lost-disks.md)
 - [An address was placed by the catalog alone, against the host's own records](bugs/address-of-another-host.md)
 - [A call whose two ends were adopted together was listed twice](bugs/adopted-call-left-a-copy.md)
@@ -255,7 +274,9 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A host's address with its subnet's length admitted the subnet](bugs/allow-list-widens-address.md)
 - [Under Istio's ambient mode, every call was ztunnel's](bugs/ambient-mesh-calls-were-ztunnels.md)
 - [An exception in a background task ended its process, or was only logged](bugs/an-exception-in-a-task-ends-the-process.md)
+- [An acknowledgement that nobody awaited passed for a request](bugs/an-unawaited-acknowledgement-passed-for-a-request.md)
 - [Six answers said more than they knew](bugs/answers-said-more-than-they-knew.md)
+- [Any byte from a server ended a request, whose calls were then held again and again](bugs/any-byte-ended-a-request.md)
 - [`init` never renewed the authorities](bugs/authority-never-renewed.md)
 - [The export for Backstage told of no gap](bugs/backstage-export-hides-gaps.md)
 - [The Backstage export gave services the wrong owners](bugs/backstage-owner-mangled.md)
@@ -265,6 +286,8 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A worker that blocks on a held message gets its neighbour's call](bugs/blocked-worker-gets-neighbours-call.md)
 - [One masqueraded call over a bridge spoiled all of its host's spans](bugs/bridge-translates-ahead-of-the-hook.md)
 - [A budget for a renamed service's old name was confirmed, and spared nothing](bugs/budget-for-an-old-name.md)
+- [`budget NAME full` reported 2% while an exemption stayed in force](bugs/budget-full-left-an-exemption.md)
+- [A busy host lost the names of its programs](bugs/busy-host-lost-its-programs.md)
 - [A call that was read again was dated as new](bugs/call-read-again-dated-now.md)
 - [A service whose caller shares a host with its standby gets no holds](bugs/caller-on-a-siblings-host-earns-nothing.md)
 - [The calls for each request were taken for a bound on the gain](bugs/calls-for-each-request-bounded-the-gain.md)
@@ -276,6 +299,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Some catalog input was silently widened, dropped or drafted](bugs/catalog-input-was-silently-changed.md)
 - [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
 - [`cause` chose between suspects that its evidence couldn't tell apart](bugs/cause-chose-between-equal-suspects.md)
+- [`cause` looped for ever in a ring of calls, and one scrape filled a controller's memory](bugs/cause-loops-in-a-ring.md)
 - [`cause` named healthy services](bugs/cause-named-healthy-services.md)
 - [A census listed a socket pair that it caught half made](bugs/census-catches-a-pair-half-made.md)
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
@@ -307,6 +331,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Conversations that followed each other within 100 ms were held at 36%](bugs/conversations-in-a-row-held-often.md)
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
 - [The copy of waiting exports stayed on a peer with a slow disk](bugs/copy-of-exports-stays-on-a-slow-peer.md)
+- [After its fast clock was put right, a collector went on dropping every export](bugs/corrected-clock-drops-exports.md)
 - [A connection that one collector counts and another lists is given twice](bugs/counted-and-listed-export-given-twice.md)
 - [`coverage` named the wrong obstacle](bugs/coverage-names-the-wrong-obstacle.md)
 - [A collector's crash makes a punctual exporter look slow](bugs/crash-grows-exporters-delay.md)
@@ -323,8 +348,11 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Ten minutes after an agent died, `perimeter --out` lifted its host's rules](bugs/dead-agent-lifts-its-hosts-rules.md)
 - [The map could name a dead agent's host as watched for an hour](bugs/dead-agent-stayed-watched.md)
 - [Dead export sessions pushed out live ones](bugs/dead-export-sessions-evict-live-ones.md)
+- [Declaring a host dedicated turns its former neighbour's calls into a false `calls`](bugs/declaration-makes-calls-of-older-evidence.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
 - [The decoder differed from RFC 7011 and RFC 3954 in eight ways](bugs/decoder-against-the-rfcs.md)
+- [A declared `calls` stands, though the kernel names another program](bugs/dedicated-call-outlives-the-kernels-word.md)
+- [With several shards, a busy unlisted server contradicts no dedication](bugs/dedication-guard-is-blind-in-shards.md)
 - [Taking an address off a host cut a client that was called allowed](bugs/delisted-address-cuts-client.md)
 - [Denying one of a host's addresses did nothing](bugs/deny-of-one-address-ignored.md)
 - [Denying a proved caller's host got no warning](bugs/deny-of-proved-host-silent.md)
@@ -345,6 +373,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A stranger's dropped datagrams opened a port at an unlisted address to everyone](bugs/dropped-datagram-opens-unlisted-address.md)
 - [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
 - [`status` said "dropped records" until the agent restarted](bugs/dropped-records-warning-stays.md)
+- [After an agent had dropped records, `cause` blamed a healthy database](bugs/dropped-replies-look-like-a-hang.md)
 - [A dry run said that calls to an unlisted container would be blocked](bugs/dry-run-blocks-calls-to-unlisted-container.md)
 - [A dry run said that policies cut a pod which they admit](bugs/dry-run-cut-a-new-pod.md)
 - [The dry run missed a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
@@ -354,6 +383,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Egress limits cut a host's calls to its own container](bugs/egress-cuts-own-container.md)
 - [Empty datagrams were not recorded](bugs/empty-datagrams-not-recorded.md)
 - [Catalogs in UTF-16 or Excel's code page were refused outside Debian](bugs/encodings-need-the-c-librarys-modules.md)
+- [A wait that has ended stays proved for good](bugs/ended-wait-stays-proved.md)
 - [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
 - ["Up to" was an estimate](bugs/estimate-printed-as-a-ceiling.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
@@ -376,6 +406,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An exempt program was held when an allowed one's port was redirected to it](bugs/exempt-program-held-behind-a-redirect.md)
 - [An exempt program was held under another's wildcard socket](bugs/exempt-program-held-under-a-wildcard.md)
 - [An exempt Python, Java or Node server was held after it moved to another port](bugs/exempt-script-held-on-a-new-port.md)
+- [With no detector, an exempt service's threads were followed for 90 s into a pause](bugs/exempt-threads-followed-in-a-pause.md)
 - [An exempt unit was held if it ran its program in a container](bugs/exempt-units-container-was-held.md)
 - [`export` drew two hosts' loopback servers as one](bugs/export-joins-loopbacks.md)
 - [A lost datagram passed for another way of numbering](bugs/export-loss-fits-other-numbering.md)
@@ -395,12 +426,14 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Records without standard addresses gave complete, empty spans](bugs/exported-records-without-addresses.md)
 - [Refused connections vanished from spans whose starts can't be timed](bugs/exported-refusals-vanish.md)
 - [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
+- [A port scan of an exported host took gigabytes, again at each restart](bugs/exported-scan-fills-memory.md)
 - [A stop lost the records that waited for a template](bugs/exported-sets-lost-at-stop.md)
 - [One dropped segment made a stranger a confirmed client](bugs/exported-stranger-is-confirmed.md)
 - [An exported connection on which only the server sent was not stored](bugs/exported-subscriber-dropped.md)
 - [A silent exporter kept its collector at 503](bugs/exporter-keeps-its-collector-unhealthy.md)
 - [Exporters' times were trusted too much](bugs/exporters-times-trusted.md)
 - [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
+- [A collector that took exports could not start on a kernel without IPv6](bugs/exports-need-ipv6.md)
 - [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
@@ -420,6 +453,8 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Both short fault tests failed in CI, probably with no breach](bugs/fault-tests-need-holds.md)
 - [A peer's word that a run was finished hid flows that it had never seen](bugs/finished-run-hides-later-batches.md)
 - [A crashed collector's waiting flows were filed by a later catalog](bugs/finished-run-takes-a-later-catalog.md)
+- [One crash lost exported calls that were stored twice, and nothing counted them](bugs/finisher-lacks-what-the-run-knew.md)
+- [After a catalog change, one crash made a site's collectors crash again and again](bugs/finisher-uses-a-freed-catalog.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
 - [Two floors of the witnesses' test were at their means](bugs/floors-of-witnesses-at-their-means.md)
 - [Flow records gave a false `depends` beside traffic that they don't time](bugs/flow-records-beside-untimed-traffic.md)
@@ -461,12 +496,14 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An empty collector said that it was healthy](bugs/healthy-before-refilled.md)
 - [Heartbeats pay for holds on a service's own calls](bugs/heartbeats-pay-for-own-calls.md)
 - [Held packets came back changed, and were lost](bugs/held-packets-came-back-changed.md)
+- [`helm upgrade` replaced the agents before the servers](bugs/helm-upgrades-agents-first.md)
 - [The command line forgot the highest version when the authority changed](bugs/highest-version-lost-with-the-authority.md)
 - [Version numbers went back, and a pause vanished, when the controllers had only old disks](bugs/history-guessed-from-old-disks.md)
 - [Replies held at the caller broke the callee's budget, the 5 ms and exemptions](bugs/holds-at-the-caller.md)
 - [Holds went on for up to 6 s after two collectors' disks hung](bugs/holds-go-on-over-hung-disks.md)
 - [Hosts that recorded only connections held replies that no test could read](bugs/holds-that-no-test-reads.md)
 - [Holds went on while nothing could be analysed](bugs/holds-while-nothing-is-analysed.md)
+- [The hooks misread a reply's arrival on Linux 6.1, and four rarer cases on any kernel](bugs/hooks-misread-older-kernels.md)
 - [A host's blast radius was only that of its services](bugs/host-taken-for-its-services.md)
 - [Tests of HTTP servers crashed when a request got no answer](bugs/http-tests-crash-without-an-answer.md)
 - [A controller's hung disk held up publishing](bugs/hung-disk-holds-up-publishing.md)
@@ -488,6 +525,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [After a failed `init`, the next run listed the new node late](bugs/interrupted-init-lists-wrong-order.md)
 - [After an authority is replaced, no joined host can join again](bugs/join-again-after-new-authority.md)
 - [`join` shows its token to a server of another authority](bugs/join-trusts-appended-authority.md)
+- [A joined agent went on dialling collectors that had been removed](bugs/joined-agent-kept-old-collectors.md)
 - [Joined agents lose controllers that move](bugs/joined-agents-lose-moved-controllers.md)
 - [A list of JSON passed the bound on YAML](bugs/json-list-passes-yaml-bound.md)
 - [A subscriber's keep-alive passed for the opening of a connection](bugs/keep-alive-passes-for-an-opening.md)
@@ -522,6 +560,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The default rules cut containers that call a service on their own host](bugs/local-containers-address-lost.md)
 - [A locked-down kernel's refusal was blamed on its version](bugs/lockdown-blamed-on-the-version.md)
 - [A lone survivor judged one span of a lost peer's flows](bugs/lone-survivor-judges-one-span.md)
+- [A collector whose only peer died hid stored exports, and the query succeeded](bugs/lone-taker-hides-stored-exports.md)
 - [A worker with a long command got other workers' calls](bugs/long-command-takes-other-workers.md)
 - [After many large commands, etcd's members could not restart](bugs/long-etcd-log-blocks-restart.md)
 - [A long history could never be restored](bugs/long-history-never-restores.md)
@@ -557,6 +596,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
 - [A new caller on a retired service's port passed for the old one](bugs/new-caller-on-a-reused-port.md)
+- [A new collector did not inherit `message_retention_minutes`](bugs/new-collector-thinned-messages-early.md)
 - [Adding a controller lost the saved day of health](bugs/new-controller-loses-the-days-health.md)
 - [A new controller could delete the history that the others kept](bugs/new-controller-shortens-history.md)
 - [Replacing the key of a host set up by `init` adopted all its programs](bugs/new-key-adopted-everything.md)
@@ -571,6 +611,12 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
 - [The shipped Prometheus job paged for a missing leader](bugs/no-leader-alert-without-its-job.md)
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
+- [With joining off, a container's address stayed open and rules adopted nothing](bugs/no-survey-without-joining.md)
+- [Under Enterprise Linux 8's systemd, no node could start a thread](bugs/no-thread-starts-under-an-old-systemd.md)
+- [`no-wait` for a service whose every answer waits for a callback](bugs/no-wait-beside-a-callback.md)
+- [`no-wait` while every answer waits through an unlisted balancer](bugs/no-wait-beside-an-unlisted-balancer.md)
+- [`no-wait` while requests wait for another worker's call](bugs/no-wait-beside-another-workers-call.md)
+- [`no-wait` while a quarter of the requests wait, if those take over 6 s](bugs/no-wait-beside-long-requests.md)
 - ["No wait" for pairs that wait](bugs/no-wait-from-the-rows-alone.md)
 - [During an upgrade, `health` counted no connection that timed out](bugs/old-agents-timeouts-are-no-refusals.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
@@ -583,6 +629,8 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One node's address could stop all new names](bugs/one-clash-stopped-new-names.md)
 - [One damaged old file made a whole backup unrestorable](bugs/one-damaged-file-blocks-restore.md)
 - [One fetch from the outer of two local proxies left a service with no holds](bugs/one-fetch-stopped-holds-behind-two-proxies.md)
+- [One collector's short message retention won over two that kept messages for a day](bugs/one-short-message-retention-wins.md)
+- [One span could kill every detector in turn](bugs/one-span-could-kill-every-detector.md)
 - [One join token added any number of hosts](bugs/one-token-adds-any-number-of-hosts.md)
 - [One version, saved with the rates of two times, was taken for two maps](bugs/one-version-with-later-rates-refused.md)
 - [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
@@ -598,12 +646,14 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`status` forgets an overrun when collectors' disks are replaced in turn](bugs/overrun-count-lost-with-disks.md)
 - [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
+- [One look at the agent's `/healthz` withdraws a true `calls`](bugs/own-health-check-withdraws-a-call.md)
 - [Calls that were under way as an agent started stopped `--egress` policies](bugs/ownerless-record-stops-egress-policies.md)
 - [The page differed from the commands, and from its own controls](bugs/page-differs-from-commands.md)
 - [The page left out what the commands say](bugs/page-left-out-what-commands-say.md)
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
 - [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
 - [One controller's stalled disk held up `pause` for 20 seconds](bugs/pause-behind-a-stalled-disk.md)
+- [While one site was cut off, `pause` hung without a word](bugs/pause-hangs-beside-a-cut-off-site.md)
 - [A new pause lapsed if one disk was put back while another controller was away](bugs/pause-lapses-on-an-old-disk.md)
 - [`pause` failed while the cluster waited for `restore`](bugs/pause-refused-before-a-restore.md)
 - [A collector took a peer that names no kernel for one that had not answered](bugs/peer-without-a-kernel.md)
@@ -611,6 +661,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A perimeter cut declared calls, and a rule against one was kept](bugs/perimeter-cut-declared-calls.md)
 - [Requests in three writes got a third of their gain](bugs/pieces-of-a-request-shrink-its-gain.md)
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
+- [Asking pmacct for finer times left its flows with none](bugs/pmacct-microseconds-skipped.md)
 - [An agent's Kubernetes token is shown to other clusters](bugs/pod-token-shown-to-other-clusters.md)
 - [The calls of pods that might be exempt were held](bugs/pods-that-might-be-exempt-were-held.md)
 - [The Kubernetes policies did other things than their verdicts said](bugs/policies-against-the-specification.md)
@@ -643,12 +694,18 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`health` counted a refusal that the client made good](bugs/refusal-before-a-fallback.md)
 - [Refusals went to the wrong caller, or to none](bugs/refusals-had-no-owner.md)
 - [The guard for translated shared addresses changed calls that it allowed](bugs/refused-call-cuts-calls-to-its-backend.md)
+- [On hosts that are refused holds, `why` and `coverage` blame something else](bugs/refused-hosts-are-not-named-as-the-obstacle.md)
 - [An `init --remove` that was refused still set the node's folder aside](bugs/refused-init-sets-a-folder-aside.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
 - [After the namespace was deleted, a new install never started](bugs/reinstall-hung-after-namespace-deleted.md)
 - [An agent that joins again in another site never starts](bugs/rejoined-agent-never-starts.md)
 - [A removal stored a constant for its evidence](bugs/removal-stored-a-constant.md)
+- [A removed node that booted again broke the cluster](bugs/removed-node-boots-back-in.md)
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
+- [After a rule renamed a service, its perimeter was written empty](bugs/rename-lifted-a-perimeter.md)
+- [A renamed service was ranked and needed under both names](bugs/renamed-service-stayed-as-a-ghost.md)
+- [A command forgot the highest version once it had renewed the authority](bugs/renewed-authority-forgot-highest-version.md)
+- [After an interrupted restore, nothing said that the last catalog was lost](bugs/repeated-restore-hides-a-lost-catalog.md)
 - [A collector on an empty disk showed no gap for the exports that it had missed](bugs/replaced-collector-hides-outage.md)
 - [`init` refused to replace a node under its old name](bugs/replacement-taken-for-a-move.md)
 - [Other sites went on holding replies for a site that had lost its collectors](bugs/replies-held-for-a-site-without-collectors.md)
@@ -660,6 +717,8 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [HAProxy's health checks were on no map, so the rules took its backup server down](bugs/reset-after-handshake-taken-for-refusal.md)
 - [Restarting the agent ended its rest](bugs/restart-ended-a-rest.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
+- [After an agent's restart, one request was held 14 times](bugs/restart-holds-one-request-many-times.md)
+- [After a service had had many clients, a restarted detector died for memory at every start](bugs/restarted-detector-runs-out-of-memory.md)
 - [An exempt pod was held while it started again in a new sandbox](bugs/restarted-exempt-pod-was-held.md)
 - [Restarts of a detector kept an old rate current](bugs/restarts-keep-an-old-rate.md)
 - [A retest with no bets removed true edges](bugs/resting-hosts-retest-removed-true-edges.md)
@@ -669,6 +728,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [After a restore, a port's new service was seen to make the old one's calls](bugs/restore-forgets-earlier-catalogs.md)
 - [After a restore, two keys could hold one host's name](bugs/restore-gives-a-name-two-keys.md)
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
+- [A restore guessed which rules were newer, so it dropped exemptions and revived deleted calls](bugs/restore-guesses-which-rules-are-newer.md)
 - [`restore` loosened a false rate that had been set to the default](bugs/restore-ignores-a-chosen-default.md)
 - [A restore took expired records for read ones](bugs/restore-ignores-expired-records.md)
 - [A host that joined again in another site after the backup stayed in the old one](bugs/restore-keeps-a-rejoined-hosts-old-site.md)
@@ -712,6 +772,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A server's records could fill its Kubernetes node](bugs/server-folder-has-no-bound.md)
 - [A synchronous standby had no blast radius](bugs/server-waits-for-its-client.md)
 - [A Service with no endpoints looked idle](bugs/service-with-no-endpoints-looked-idle.md)
+- [Exports that waited for their template had one copy](bugs/sets-before-a-template-have-one-copy.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
 - [A controller gave an earlier revision of the settings](bugs/settings-revision-goes-back.md)
 - [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
@@ -754,7 +815,9 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
 - [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
+- [An instance that left an exempt service lost the exemption](bugs/split-ended-an-exemption.md)
 - [A connection whose first record ended in its handshake was stored as refused](bugs/split-handshake-taken-for-a-refusal.md)
+- [After a rule split an adopted service, the old name's false edges stayed fresh](bugs/split-kept-a-false-edge.md)
 - [A config from before a site was added skipped that site's records in silence](bugs/stale-config-skips-a-site.md)
 - [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
 - [An exempt pod's calls were held while its postStart hook ran](bugs/starting-exempt-pod-was-held.md)
@@ -764,18 +827,24 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`status` missed a controller's hung disk, and blamed a sound detector](bugs/status-knew-only-its-own-controller.md)
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
+- [`status` gave an earlier revision, without a confirmed exemption](bugs/status-takes-back-a-confirmed-exemption.md)
 - [The stored evidence of a `depends` didn't prove it](bugs/steps-of-a-chain-were-not-proved.md)
 - [Rules that were written while a container was stopped left its own address open](bugs/stopped-container-lost-its-address.md)
+- [A stopped service lost its edges to an instance that had been split off](bugs/stopped-service-taken-for-renamed.md)
 - [A stopping agent keeps the kernel's lock on interfaces for half a second](bugs/stopping-agent-keeps-the-interface-lock.md)
 - [Clients with no token made the API refuse every large answer](bugs/strangers-block-large-answers.md)
 - [A stray comma filled a controller's memory](bugs/stray-comma-fills-controller.md)
+- [A streamed answer was held many times, and earned its client credit](bugs/streamed-answer-held-many-times.md)
 - [Strict egress rules spared a limited host's own container](bugs/strict-egress-spared-a-container.md)
 - [systemd-resolved passed for a listed DNS server on its host](bugs/stub-resolver-taken-for-dns-server.md)
 - [A subscriber kept the proof that its earlier requests had earned](bugs/subscriber-keeps-its-requests-proof.md)
 - [A subscriber won its bets by being slower than another client](bugs/subscriber-slower-than-a-loop.md)
+- [A swap on a shared call held up many requests, and was charged as one](bugs/swap-of-a-shared-call-charged-once.md)
 - [A term could begin without a confirmed pause or exemption](bugs/term-begins-without-a-pause.md)
 - [A test expected both ends to list a reply whose request came before the agent](bugs/test-expects-a-reply-from-before-the-agent.md)
 - [The test of a detector that is cut off had a race](bugs/test-of-a-cut-off-detector-had-a-race.md)
+- [`test` returns an earlier result, and tests nothing](bugs/test-repeats-an-old-result.md)
+- [Tests demanded holds from hosts that may not hold](bugs/tests-demanded-forbidden-holds.md)
 - [Three tests failed now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
 - [The kernel's tick was taken for a timer of the process](bugs/ticks-taken-for-timers.md)
@@ -790,6 +859,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The tutorial's perimeter admitted the office](bugs/tutorial-admits-office.md)
 - [Two dead collectors paused a site for good, even of five](bugs/two-dead-collectors-pause-a-site.md)
 - [With two of five collectors gone, a restarted host went unread for nine minutes](bugs/two-lost-collectors-stall-a-host.md)
+- [The replies to two calls shared one link](bugs/two-replies-shared-one-link.md)
 - [A request whose body follows its header counts twice](bugs/two-writes-double-the-rate.md)
 - [A UDP program on a TCP service's number was proved as that service](bugs/udp-neighbour-proved-as-tcp-service.md)
 - [Calls from port 53, and replies from a new port, are listed the wrong way](bugs/udp-roles-by-port.md)
@@ -800,7 +870,9 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A back end was called an entry point](bugs/uncounted-pool-made-an-entry-point.md)
 - [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 - [An uninstall packed an empty folder, and the next install erased the real one](bugs/uninstall-packed-the-wrong-folder.md)
+- [A unit that turned out to hold two servers left a name on which rules were kept](bugs/unit-with-two-servers-left-a-ghost.md)
 - [Behind a Unix socket every call had a gain of 1](bugs/unix-service-has-no-rate.md)
+- [A service behind a Unix socket had 8% of its requests held](bugs/unix-service-not-charged-for-held-calls.md)
 - [A server that every request needs was "under 0.1%"](bugs/unknown-rate-taken-for-zero.md)
 - [A leader that nobody could connect to kept the lead](bugs/unreachable-leader-keeps-leading.md)
 - [One failed read of `head` destroyed a lone controller's map](bugs/unread-head-is-overwritten.md)
@@ -818,6 +890,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An upgrade didn't give the agents their new settings](bugs/upgrade-kept-agents-old-settings.md)
 - [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
 - [With one server away, an upgrade ended all the others at once](bugs/upgrade-restarted-all-servers.md)
+- [A used-up token admitted hosts under removed hosts' names](bugs/used-up-token-took-old-names.md)
 - [`critical` gave far too few users' requests behind a host that only an exporter records](bugs/users-requests-too-low.md)
 - [`verify` passes an edge with no trials, and fails an honest saved map](bugs/verify-trusts-the-edge.md)
 - [Some answers skipped the guard against older versions, or hid a pause](bugs/version-guard-skipped.md)
@@ -826,8 +899,11 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A `waits` borrowed the proof of a chain](bugs/wait-borrowed-a-chains-proof.md)
 - [A pod that waited to start was given its address for the wait](bugs/waiting-pod-took-past-records.md)
 - [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)
+- [A watched instance was held when its agent returned to a new leader](bugs/watched-instance-held-on-its-return.md)
 - [A rule that only watches missed a program's quiet port](bugs/watching-rule-missed-a-port.md)
+- [`ripplemap web` stopped answering once its certificate had expired](bugs/web-outlived-its-certificate.md)
 - [A blocked call was taken for a wait, though its timeout ended first](bugs/witness-trusted-a-sleep-that-a-timeout-ends.md)
+- [The collectors that witnessed a version, and those that vouched for a takeover, could be in different sites](bugs/witnesses-of-two-sites-never-meet.md)
 - [Some work on a span grew with the square of its rows](bugs/work-grows-faster-than-a-spans-rows.md)
 - [An interpreter's options hid which script had a port](bugs/workload-read-from-arguments.md)
 - [A unit and a container with one name were one service](bugs/workloads-merged-by-name.md)
