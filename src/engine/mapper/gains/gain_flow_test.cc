@@ -104,6 +104,16 @@ TEST_F(Gains, ACallWhoseReplyIsIgnoredPassesNothingOn) {
   EXPECT_TRUE(GainFlow(graph_, catalog_, kFront).IsUnawaited(kStore, 0.05));
 }
 
+// As when the head of an answer leaves before the call, and its body after the reply.
+TEST_F(Gains, ACallThatIsNeitherLinkedNorIgnoredIsNotShownToBeUnawaited) {
+  Trace(kFront, kNoHost, kRequests, kStore, 1, 0);
+  pb::HostCalls::Sample::Calls& calls = *instances_.at(kFront)->mutable_samples(0)->mutable_calls(0);
+  calls.set_possible(kRequests);
+  calls.set_most(1);
+  EXPECT_LT(On(kStore).estimate(), 0.01);
+  EXPECT_FALSE(GainFlow(graph_, catalog_, kFront).IsUnawaited(kStore, 0.05));
+}
+
 TEST_F(Gains, ACallThatIsTooRareForTheSampleIsNotShownToBeUnawaited) {
   told_[kApp].mutable_calls(0)->set_counts(0, 1);
   Trace(kFront, kNoHost, kRequests, kStore, 0, 0);
