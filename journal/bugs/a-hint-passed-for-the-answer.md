@@ -16,7 +16,7 @@ At first a later send needed a fresh ground. Busy Python threads send a head and
 A send with the length of a TLS alert was at first passed over, but the answer of the testers' HTTP/2 server has just that length. It now counts if it follows from another reply.
 
 **Cost.** Two HTTP/2 requests that come in one packet look just like a hint and its page. The one that is answered first proves nothing, unless such requests also come alone.
-It is traced if both answers have one length and the request has another. That is a guess, which a hint as long as its answer defeats, so no edge rests on it.
+It is traced if, in one of its connection's last eight turns, both answers had one length and the request had another. That is a guess, which a hint as long as its answer defeats, so no edge rests on it.
 
 **What is left.** A last message that comes seconds later is seen only after the rows have left. Once that has happened, the process's rows count only when the client has spoken again or has closed, for ten minutes. The first such rows still count.
 

@@ -53,8 +53,8 @@ struct Request {
   uint32_t readers_later_sends = 0;
   uint32_t answer_bytes = 0;
   // Sends of one length are more likely the answers to requests that came together than a hint and an answer.
-  // That says nothing if the request had that length too.
-  bool sends_differ = false;
+  // That says nothing if the request had that length too. Headers vary, so it holds for this many more turns.
+  uint32_t alike_for = 0;
   bool is_over = false;           // its client has spoken again, or its connection has closed
   bool was_taken = false;         // some row of it has left the linker
   bool in_program_order = false;  // its reader answered it without leaving its job

@@ -27,6 +27,7 @@ constexpr Nanos kMemoryOfLateSend = 600'000'000'000;
 // A send of unknown length that has written this much is taken to have filled its socket.
 constexpr uint32_t kLeastBulk = 16 << 10;
 constexpr uint32_t kRememberedReplies = 256;
+constexpr uint32_t kRememberedTurns = 8;
 constexpr uint32_t kMostPieces = 3;
 constexpr size_t kMostOpen = 32;  // requests or calls, on one connection
 constexpr uint64_t kEventsBetweenTrims = 4096;
@@ -110,7 +111,9 @@ void WalkBackPastHint(const Step& step, const Request& request, Nanos now) {
 void GoOn(const Step& step, Request& request, const ThreadEvent& send) {
   const Nanos now = send.time;
   ++request.later_sends;
-  request.sends_differ |= send.bytes != request.answer_bytes;
+  request.last_answered = now;
+  if (send.bytes != 0 && send.bytes == request.answer_bytes && send.bytes != request.bytes)
+    request.alike_for = kRememberedTurns;
   // Whatever its reader sends comes after all the replies for which it blocked.
   const bool by_reader = Activity::ActorOf(send) == request.reader;
   request.readers_later_sends += by_reader ? 1 : 0;
@@ -297,7 +300,7 @@ std::shared_ptr<Request> Linker::Answer(Process& process, Socket& socket, const 
   if (!request.provisional) process.activity.NoteAnswer(send, request);
   WalkBack(step, request, name, send.time);
   request.answer_bytes = send.bytes;
-  request.sends_differ = send.bytes == 0 || send.bytes == request.bytes;
+  if (socket.answered && socket.answered->alike_for > 0) request.alike_for = socket.answered->alike_for - 1;
   if (!request.provisional) open.erase(answered);
   return found;
 }
@@ -558,7 +561,7 @@ std::vector<TimedTrace> Linker::Take(Micros until) {
     row.worked_through = request.answered != kNever && request.sender_woke < piece.read + kBriefRun;
     row.witness = WitnessOf(reply, piece.read, rivals.unseen);
     if (reply.last_later_send == request.later_sends) row.after_hint = reply.after_hint;
-    if (followed < request.later_sends && !request.sends_differ && reply.linked) row.after_hint = row.witness;
+    if (followed < request.later_sends && request.alike_for > 0 && reply.linked) row.after_hint = row.witness;
     request.was_taken |= request.answered != kNever;
     return true;
   });

@@ -581,6 +581,7 @@ TEST_F(TurnTest, EvenIfThatHasTheLengthOfAnAlert) {
   Add(kMain, kSocketSends, {.object = kClient, .name = sent_, .bytes = 24, .how = kTcpServer});
   EXPECT_TRUE(Rows().at(kB).bypassed);
   EXPECT_EQ(Rows().at(kB).after_hint, kUnknown);
+  EXPECT_NE(WitnessOf(kC), kIgnored);
 }
 
 TEST_F(TurnTest, TwoSendsOfOneLengthAreTracedUnlessAllMessagesHaveIt) {
