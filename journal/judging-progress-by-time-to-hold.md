@@ -29,4 +29,14 @@ The old demand was a proof within a whole wait of being allowed to hold, so a te
 ## Cost
 
 On a machine that stalls, a bug that only slows or stops proofs on real processes shows as a named skip, and not as a failure. The simulated tests of `tests/engine` still catch those in the engine.
-The evidence is the agent's own, so a governor that refused a calm host would be excused too. The governor's unit tests cover that, and the audits of the wire fail on an overrun that no stall explains.
+
+## A second reading
+
+A tester (a model) agreed that the old tests were wrong, but found the excuse too wide. Four things changed.
+
+- The only evidence was the agent's own. Now `tools/watch_stalls.py` must also have seen a timer over 2 ms late since the agents began. That stops an agent from excusing itself on a calm machine, but one stall is enough, since one is enough for a rest.
+- A killed agent's last state ran on to the end. An agent now logs those states each minute, and they end 65 s after the last line.
+- A wrong verdict of `test`, or its crash, was excused as a missing proof. Both now always fail.
+- A consumer's misplaced calls were called missing progress. They are now named as a known bug.
+
+One stalled host still excuses all of a test's missing proofs, and a placebo that made no hold shows nothing. So a release needs one run that skips nothing in part.

@@ -68,6 +68,7 @@ skipped_in() {
        is_reason { print "SKIPPED " name ": " $0 }
        { is_reason = /^[^ ]+:[0-9]+: Skipped$/ }
        match($0, / \.\.\. skipped /) { print "SKIPPED " name ": " substr($0, RSTART + RLENGTH) }
+       sub(/.*Expected failure: /, "") { print "SKIPPED AS A KNOWN BUG " name ": " $0 }
        match($0, /Progress not judged: /) { print "SKIPPED IN PART " name ": " substr($0, RSTART) }' "$1" || true
 }
 

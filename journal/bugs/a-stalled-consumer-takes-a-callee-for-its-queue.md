@@ -6,4 +6,4 @@ State: open
 
 **Cause.** The linker takes for a consumer's queue the socket on which it waits longest. A consumer that has fallen behind hardly waits for its queue, so a callee is taken for that.
 
-**Not fixed.** `ConsumerTest.KnownIssueOneThatIsBehindTakesItsCalleeForItsQueue` shows it with made events. The real test still fails on this where the machine doesn't stall. Where over 5% of its own timers were late, it reports the count, and CI names it as skipped in part.
+**Not fixed.** `ConsumerTest.KnownIssueOneThatIsBehindTakesItsCalleeForItsQueue` shows it with made events. The real test still fails on this where the machine doesn't stall. Where over 5% of its own timers were late, it reports the count, and CI names it as a known bug.

@@ -16,10 +16,11 @@ from identity_scenes import RELAY
 from lab import BIN_DIR
 from network import Network
 from progress import blame_stalls_or_fail
-from sandbox import enter_sandbox, retry
+from sandbox import CommandFailed, enter_sandbox, retry
 from stack import SOURCE
 
 PATIENCE_S = 300
+UNSETTLED = (3, 124)  # the exit codes of `test` with no verdict, and of `timeout`
 LOGS = Path("/run/logs")
 HOSTS = ["edge", "app", "data"]
 STORES = {"ledger": 5001, "stock": 5002, "audit": 5003, "mailer": 5004}
@@ -99,9 +100,9 @@ def keep(cluster: Deployment, out: Path) -> None:
 def ask_for_a_test(cluster: Deployment) -> None:
     """The pair's chain has three steps, one of which is over a Unix socket."""
 
-    def is_blocked_by(obstacle: str) -> None:
+    def is_blocked_by(*obstacles: str) -> None:
         state = cluster.ask("why", "edge", "ledger")["state"]
-        if state["obstacle"] != obstacle:
+        if state["obstacle"] not in obstacles:
             raise RuntimeError(state["summary"])
 
     cluster.command("budget", "ledger", "exempt")
@@ -109,14 +110,15 @@ def ask_for_a_test(cluster: Deployment) -> None:
     retry(lambda: is_blocked_by("exempt"))
     assert cluster.ask("test", "edge", "ledger", "--no-wait")["state"] == "blocked"
     cluster.command("budget", "ledger", "full")
+    retry(lambda: is_blocked_by("", "holds-stopped", "no-holds", "few-holds", "short-holds"))
     began = time.monotonic()
     try:
-        retry(lambda: is_blocked_by(""))
         answer = json.loads(cluster.command_within(PATIENCE_S, "test", "edge", "ledger", "--format=json"))
-        if answer["state"] != "proved":
-            raise RuntimeError(answer)
-    except RuntimeError as error:
-        assert cluster.ask("why", "edge", "ledger")["state"]["obstacle"] != "exempt"
+        assert answer["state"] == "proved", answer
+    except CommandFailed as error:
+        assert error.code in UNSETTLED, error
+        state = cluster.ask("why", "edge", "ledger")["state"]
+        assert state["state"] in ("testing", "blocked", "proved") and state["obstacle"] != "exempt", state
         blame_stalls_or_fail(f"a proof by `test`: {str(error)[-200:]}", LOGS, time.monotonic() - began)
     else:
         again = cluster.ask("test", "edge", "ledger", "--no-wait")

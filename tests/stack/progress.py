@@ -1,7 +1,5 @@
 """What a test does when it lacks some progress that a stalling machine can't make."""
 
-import itertools
-import os
 import subprocess
 import sys
 import threading
@@ -9,7 +7,9 @@ import time
 from pathlib import Path
 
 TOOL = Path(__file__).resolve().parents[2] / "tools/time_to_hold.py"
-PROBE_SLEEP_S = 0.01
+sys.path.append(str(TOOL.parent))
+from watch_stalls import lateness  # noqa: E402
+
 LATE_S = 0.001
 BEARABLE_STALLS = 0.05
 
@@ -45,17 +45,21 @@ class StallWatch:
 
     def blame_or_fail(self, missing: str) -> None:
         """As blame_stalls_or_fail."""
+        self._excuse("Progress not judged", f"Missing: {missing}")
+
+    def expect_known_bug(self, wrong: str) -> None:
+        """For a wrong result of an open bug that stalls bring on. It raises if there were few."""
+        self._excuse("Expected failure", f"Wrong: {wrong}")
+
+    def _excuse(self, verdict: str, what: str) -> None:
         share = self._late / max(self._samples, 1)
-        evidence = f"{share:.1%} of {self._samples} timers were over 1 ms late. Missing: {missing}"
+        evidence = f"{share:.1%} of {self._samples} timers were over 1 ms late. {what}"
         assert share > BEARABLE_STALLS, evidence
-        print(f"Progress not judged: {evidence}", file=sys.stderr)
+        print(f"{verdict}: {evidence}", file=sys.stderr)
 
     def _watch(self) -> None:
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(90))
-        for cpu in itertools.cycle(os.sched_getaffinity(0)):
-            os.sched_setaffinity(0, {cpu})
-            due = time.monotonic() + PROBE_SLEEP_S
-            if self._stopping.wait(PROBE_SLEEP_S):
+        for late_s in lateness():
+            if self._stopping.is_set():
                 return
             self._samples += 1
-            self._late += time.monotonic() > due + LATE_S
+            self._late += late_s > LATE_S

@@ -20,10 +20,16 @@ POLL_S = 0.2
 Result = TypeVar("Result")
 
 
+class CommandFailed(RuntimeError):
+    def __init__(self, result: subprocess.CompletedProcess[str]) -> None:
+        super().__init__(f"{' '.join(result.args)}: {result.stderr}{result.stdout}")
+        self.code = result.returncode
+
+
 def run(*command: object, stdin: str = "") -> str:
     result = subprocess.run(list(map(str, command)), input=stdin, capture_output=True, text=True, check=False)
     if result.returncode != 0:
-        raise RuntimeError(f"{' '.join(result.args)}: {result.stderr}{result.stdout}")
+        raise CommandFailed(result)
     return result.stdout
 
 

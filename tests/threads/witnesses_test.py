@@ -44,7 +44,7 @@ class WitnessesTest(unittest.TestCase):
                 self.assertLessEqual(score.misplaced, 2, name)
             elif score.misplaced > 4:
                 # Until a consumer has idled for a while, a callee may be taken for its queue.
-                self.stalls.blame_or_fail(f"a consumer that idles, with {score.misplaced} calls misplaced")
+                self.stalls.expect_known_bug(f"{score.misplaced} calls of a consumer were misplaced")
         return scores
 
     def test_the_hooks_on_this_kernel(self) -> None:

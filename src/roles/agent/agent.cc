@@ -346,7 +346,13 @@ class Agent {
     if (!HoldsMessages()) permit = {.why_not = faults_.empty() ? "" : faults_.begin()->second};
     datapath_.RenewLease(permit.until);
     const bool shortened = permit.until != 0 && LongestHold() < programs_.control().longest_hold_us;
-    if (permit.why_not == why_not_marking_ && shortened == shortened_) return;
+    // What stalls cause is logged again each minute, so that a log shows for how long it lasted.
+    const HoldGovernor::State timing = governor_.verdict().state;
+    const bool reminds =
+        (shortened || timing == HoldGovernor::State::kResting || timing == HoldGovernor::State::kTooLate) &&
+        clocks_.monotonic >= logged_at_ + kMinute;
+    if (permit.why_not == why_not_marking_ && shortened == shortened_ && !reminds) return;
+    logged_at_ = clocks_.monotonic;
     shortened_ = shortened;
     why_not_marking_ = std::move(permit.why_not);
     next_health_ = 0;
@@ -405,6 +411,7 @@ class Agent {
   InstanceCounts instance_counts_;
   std::map<std::string, std::string> faults_;
   std::string why_not_marking_;
+  Micros logged_at_ = 0;
   bool shortened_ = false;  // its holds, for late timers
   uint64_t lost_events_ = 0;
   SpanId census_span_ = 0;
