@@ -18,6 +18,8 @@ A send with the length of a TLS alert was at first passed over, but the answer o
 **Cost.** Two HTTP/2 requests that come in one packet look just like a hint and its page. The one that is answered first proves nothing, unless such requests also come alone.
 It is traced if, in one of its connection's last eight turns, both answers had one length and the request had another. That is a guess, which a hint as long as its answer defeats, so no edge rests on it.
 
+**A gap, mended.** Once a send seemed to have filled its socket, every later one counted as its rest. A tester (a model) had Node stream an optional block of 20 kB, and got the false edge again. A send that follows from another reply is now never such a rest (`TurnTest.ButWhatFollowsFromAnotherReplyBypassesEvenSuchAPart`). A large early part whose page ends on a timer, or after work, still passes for the answer.
+
 **What is left.** A last message that comes seconds later is seen only after the rows have left. Once that has happened, the process's rows count only when the client has spoken again or has closed, for ten minutes. The first such rows still count.
 
 **Tests.** `TurnTest.AHintIsBypassedByTheMessageAfterIt` and the nine after it, `Chains.NorIsAHintThatTheRestOfTheAnswerBypasses` and `Analyzing.AMessageAfterWhichTheServerGoesOnProvesNoWait`.

@@ -321,13 +321,13 @@ void Linker::AnswerOrGoOn(Process& process, Socket& socket, const ThreadEvent& s
   Request* earlier = RequestOf(step.input);
   if (earlier == nullptr || earlier->socket != send.object) earlier = socket.answered.get();
   if (earlier == nullptr || earlier == answered.get() || earlier->answered == kNever) return;
-  if (socket.is_full) return;
   // A head and its body are often sent apart.
   const bool has_same_cause = step.input.get() == earlier->answers_cause;
   if (has_same_cause && send.time - earlier->answered < kBriefRun) return;
-  // An answer may have the length of an alert, but no alert waits for another reply.
+  // Neither an alert nor the rest of what filled the socket waits for another reply.
   const bool has_own_reply = !has_same_cause && RequestOf(step.input) == earlier && step.input->depth != 0;
-  if (IsAlert(send.bytes) && !has_own_reply) return;
+  const bool is_alert = IsAlert(send.bytes);
+  if (has_own_reply ? socket.is_full && is_alert : socket.is_full || is_alert) return;
   GoOn(step, *earlier, send);
   if (earlier->was_taken) went_on_late_[process.owner] = send.time;
 }

@@ -81,7 +81,7 @@ class Linker {
     std::shared_ptr<Request> answered;  // last
     uint32_t sent_from = 0;             // the name and the length of the last send
     uint32_t sent_bytes = 0;
-    bool is_full = false;  // it has been so since that answer, so further sends are the rest of it
+    bool is_full = false;  // it has been so since that answer, so further sends may be the rest of it
   };
 
   struct Process {

@@ -676,6 +676,16 @@ TEST_F(TurnTest, NorDoesTheRestOfAnAnswerThatFilledItsSocket) {
   EXPECT_FALSE(Rows().at(kB).bypassed);
 }
 
+TEST_F(TurnTest, ButWhatFollowsFromAnotherReplyBypassesEvenSuchAPart) {
+  BeginInLoop();
+  for (const uint64_t callee : {kB, kC}) Send(kMain, callee);
+  Await(kB);
+  Say(40);
+  Await(kC);
+  Say();
+  EXPECT_TRUE(Rows().at(kB).bypassed);
+}
+
 TEST_F(TurnTest, AnAcknowledgementThatLayUnreadIsNoRequest) {
   Sleep(kMain, kSleepsForTime, kPool, 20);
   const Nanos arrived = now_;
