@@ -11,3 +11,5 @@ State: fixed
 **Fix.** A `waits` leaves as `unawaited` with its `depends`, or once its calls meet [the rules of `no-wait`](../what-no-wait-must-know.md). It stays if holds have proved it in the last hour.
 
 **Tests.** `EndedWait.LeavesTheMapOnceItsCallsAreIgnoredAndItsProofIsOld`. `Depends.FollowsAChangingGainAndGoesByARecordedTest` demanded just one removal, and now demands both.
+
+**A changed judge.** `EngineTest.RemovesACallOnlyAfterADayOfSilence` then failed: its `front` moves a call behind its answer, and the simulator's truth still calls that a wait, since the step has `wait`. The manual's `waits` is about answers, so the removal is right. The scoreboard now owes a `waits` only where an answer waits for the call, and the test demands this removal.

@@ -173,6 +173,9 @@ TEST(EngineTest, RemovesACallOnlyAfterADayOfSilence) {
   const Outcome outcome = MapTruthfully(Load("tests/engine/day.json"), 25 * 60 * kMinute, {});
   EXPECT_THAT(outcome.Edges("calls"), ElementsAre("front calls behind", "front calls rare"));
   EXPECT_THAT(outcome.Edges("reaches"), ElementsAre("front reaches behind", "front reaches rare"));
+  for (const pb::Edge& edge : outcome.map.edges()) {
+    EXPECT_FALSE(edge.to() == "behind" && edge.has_waits()) << "no answer has waited for it all day";
+  }
   const auto ended = std::ranges::find_if(outcome.history.changes, [](const sim::Change& change) {
     return !change.appeared && change.was_in_map;
   });
