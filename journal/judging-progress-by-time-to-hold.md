@@ -40,3 +40,13 @@ A tester (a model) agreed that the old tests were wrong, but found the excuse to
 - A consumer's misplaced calls were called missing progress. They are now named as a known bug.
 
 One stalled host still excuses all of a test's missing proofs, and a placebo that made no hold shows nothing. So a release needs one run that skips nothing in part.
+
+## Second readings
+
+Two readers (models) agreed that the old tests were wrong to demand holds of a host that must rest, and that the checks of false claims, the budget and durability still run. The first found four ways in which the excuse was too wide, and those were narrowed. The second found that these remain:
+
+- One stalled host excuses all of a test's missing proofs, and one late timer on any CPU satisfies the separate probe.
+- A command that crashes and then succeeds passes, since the tests ask again after any failure.
+- A consumer's misplaced calls have no bound under stalls.
+
+So a release needs one run with no `SKIPPED IN PART` line.

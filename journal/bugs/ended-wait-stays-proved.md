@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `EndedWait.LeavesTheMapOnceItsCallsAreIgnoredAndItsProofIsOld`. `Depends.FollowsAChangingGainAndGoesByARecordedTest` demanded just one removal, and now demands both.
 
-**A changed judge.** `EngineTest.RemovesACallOnlyAfterADayOfSilence` then failed: its `front` moves a call behind its answer, and the simulator's truth still calls that a wait, since the step has `wait`. The manual's `waits` is about answers, so the removal is right. The scoreboard now owes a `waits` only where an answer waits for the call, and the test demands this removal.
+**A changed judge.** `EngineTest.RemovesACallOnlyAfterADayOfSilence` then failed: its `front` moves a call behind its answer, and the simulator's truth still calls that a wait, since the step has `wait`. The manual's `waits` is about answers, so the removal is right. The scoreboard now owes a `waits` only where the call can delay an answer, and the test demands this removal. A second reader (a model) agreed, and added the calls that keep a limited worker.

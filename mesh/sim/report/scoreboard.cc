@@ -88,8 +88,9 @@ void Scoreboard::CountRemovals(double seconds, const pb::Map& previous) {
   ForEachClaim(previous, [&](Kind kind, const pb::Edge& edge) {
     const Claim claim = ClaimOf(kind, edge);
     if (claims_.contains(claim) || !Holds(claim)) return;
-    // A wait that comes after the answer may be claimed, but the map owes only those of answers.
-    if (kind == kWaits && !scorer_->relations().WaitsDirectly(std::get<1>(claim), std::get<2>(claim))) return;
+    // A wait that comes after the answer may be claimed, but the map owes only those that can delay one.
+    if (kind == kWaits && !scorer_->relations().Allows(kDepends, std::get<1>(claim), std::get<2>(claim)))
+      return;
     ++history_.kinds[kind].true_edges_removed;
     history_.true_edges_removed.push_back({seconds, AsEdge(kind, edge)});
   });
