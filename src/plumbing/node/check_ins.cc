@@ -197,9 +197,12 @@ void CheckIns::FollowLists(const pb::Bulletin& bulletin) {
   if (bulletin.collectors().empty() ||
       std::ranges::equal(nodes_.collectors(), bulletin.collectors(), AreAlike))
     return;
-  *nodes_.mutable_collectors() = bulletin.collectors();
+  const Peers before = std::exchange(*nodes_.mutable_collectors(), bulletin.collectors());
   const absl::MutexLock lock(&mutex_);
   new_collectors_ = bulletin.collectors();
+  // Lists have no order, so one that has none of the last one's collectors may be a stale controller's.
+  if (std::ranges::find_first_of(before, bulletin.collectors(), AreAlike) == before.end())
+    new_collectors_->MergeFrom(before);
 }
 
 Channels CheckIns::DialNeighbours() const {

@@ -111,8 +111,9 @@ TEST_F(JoinedAgent, IsToldOnceOfNewCollectors) {
   CheckIns check_ins(config, keyring, {});
   ASSERT_TRUE(moved.IsCalledBy(check_ins));
   const CheckIns::Peers collectors = check_ins.TakeCollectors().value_or(CheckIns::Peers());
-  ASSERT_EQ(collectors.size(), 1);
+  ASSERT_EQ(collectors.size(), 2);
   EXPECT_EQ(collectors[0].address(), "127.0.0.1:2");
+  EXPECT_EQ(collectors[1].address(), config.collectors(0).address()) << "the new list may be a stale one";
   EXPECT_FALSE(check_ins.TakeCollectors());
   EXPECT_FALSE(check_ins.HostToRelay());
 }
