@@ -46,4 +46,4 @@ In 20 simulated minutes, 12 of the 15 ignored calls keep their traces: all nine 
 
 ## What is left
 
-The bound covers only waits that end promptly after a recorded message. A request that polls for the result, or hears of it from a server outside the catalog, is not seen to wait. Nor is a wait that is shorter than the request's own parallel call.
+The bound covers only waits that end promptly after a recorded message. A request that polls for the result, or hears of it from a server outside the catalog, is not seen to wait. Nor is [one that blocks in its own call to another server](bugs/no-wait-while-requests-block-in-redis.md), or a wait that is shorter than the request's own parallel call.

@@ -766,6 +766,18 @@ TEST_F(Forgetful, NorRequestsThatEndWithACallback) {
   }));
 }
 
+// As a blocking read from Redis does, of a result that the forgotten call's reply brings.
+TEST_F(Forgetful, KnownIssueAWaitInARequestsOwnCallToAnotherServerIsNotSeen) {
+  Run([&] {
+    const Offset replied = Forget();
+    const Call blocked = {.callee = kNames, .called = replied - 9900, .replied = replied + 300};
+    Serve({.answered = replied + 400, .calls = {blocked}, .came = replied - 10'000, .connection = 1});
+  });
+  const auto ignored =
+      std::ranges::count(steps_[kFront].Traces(), Steps::Trace{.origin = kStore, .ignored = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ignored, 0), "ignored");
+}
+
 TEST_F(Forgetful, FiftyForgottenCallsHideNoneThatARequestHasInTime) {
   EXPECT_FALSE(IsIgnoredAfter(
       [&] {

@@ -340,6 +340,23 @@ void ListClaims(const MapSources& sources, const Claims& claims, ServiceId servi
   }
 }
 
+// One instance is enough to show a wait. But the samples say nothing of an instance whose sensor follows no
+// threads, so with such a one no call counts as ignored.
+void ListTraces(const MapSources& sources, ServiceId service, pb::Map& map) {
+  const int earlier = map.traces_size();
+  sources.dependencies.ListTraces(sources.catalog, service, map);
+  const auto is_unfollowed = [&](HostId id) {
+    const HostTraffic& host = sources.inventory.host(id);
+    return host.summarized >= sources.now - kLongestUnsummarized && host.sensor != Sensor::kOwners;
+  };
+  if (map.traces_size() == earlier || std::ranges::none_of(sources.catalog.HostsOf(service), is_unfollowed))
+    return;
+  auto& traces = *map.mutable_traces();
+  traces.erase(std::remove_if(traces.begin() + earlier, traces.end(),
+                              [](const pb::Trace& trace) { return trace.ignored(); }),
+               traces.end());
+}
+
 // A service that may call itself spares at least the clients on its own hosts.
 bool Spares(const MapSources& sources, ServiceId callee, ServiceId caller) {
   const std::span<const HostId> hosts = sources.catalog.HostsOf(callee);
@@ -359,7 +376,7 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
   } else if (section == SectionOfService(id)) {
     ListClaims(sources, sources.claims, id, map);
     ListClaims(sources, sources.dependencies.claims(), id, map);
-    sources.dependencies.ListTraces(sources.catalog, id, map);
+    ListTraces(sources, id, map);
     sources.dependencies.open_tests().List(sources.catalog, id, std::bind_front(Spares, std::cref(sources)),
                                            map);
     ListUnexplained(sources, section, map);

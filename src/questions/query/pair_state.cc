@@ -33,6 +33,20 @@ void NameStep(size_t step, pb::PairState& state) {
   state.set_callee(state.path(static_cast<int>(step + 1)));
 }
 
+// Of each path from one to the other, the first call that passes no delay.
+std::vector<PairStates::Pair> FirstCuts(const Graph& graph, ServiceId from, ServiceId to) {
+  const ServiceSet above =
+      Reach(graph, {&from, 1}, Towards::kCallees, [](const Call& step) { return !step.no_delay; });
+  const ServiceSet below = Reach(graph, {&to, 1}, Towards::kCallers, [](const Call&) { return true; });
+  std::vector<PairStates::Pair> cuts;
+  for (const ServiceId caller : MembersOf(graph, above)) {
+    for (const Call& step : graph.StepsFrom(caller)) {
+      if (step.no_delay && !step.passes_over() && below[step.other]) cuts.emplace_back(caller, step.other);
+    }
+  }
+  return cuts;
+}
+
 }  // namespace
 
 PairStates::PairStates(const Graph& graph) : graph_(graph) {
@@ -213,8 +227,17 @@ bool PairStates::JudgeIgnored(const Path& path, pb::PairState& state) const {
   if (!PassesNoDelay(path.front(), path.back())) {
     state.set_obstacle(std::string(NameOf(Obstacle::kAnotherWay)));
   } else if (const pb::OpenTest* own = TestOf(ignored[0], ignored[1]); own && own->has_most_waiting()) {
-    *state.mutable_as_of() = own->since();
     state.set_most_waiting(own->most_waiting());
+    *state.mutable_as_of() = own->since();
+    // The verdict is as old as the oldest samples that it rests on.
+    for (const auto& [caller, callee] : FirstCuts(graph_, path.front(), path.back())) {
+      const pb::OpenTest* test = TestOf(caller, callee);
+      if (test == nullptr || !test->has_most_waiting()) {
+        state.clear_as_of();
+        break;
+      }
+      if (test->since() < state.as_of()) *state.mutable_as_of() = test->since();
+    }
   }
   return true;
 }

@@ -144,6 +144,27 @@ TEST_F(States, NoWaitGivesItsBoundAndSinceWhenItWasSampled) {
   EXPECT_THAT(State("web", "ledger").summary(), HasSubstr("at most 0.5% of its requests"));
 }
 
+TEST_F(States, NoWaitIsAsOldAsTheOldestSamplesOfAnyPath) {
+  const auto sample = [&](const char* from, const char* to, int64_t since) -> pb::OpenTest& {
+    Ignore(from, to);
+    pb::OpenTest& test = AddTest(from, to, "answered-first");
+    test.mutable_since()->set_seconds(since);
+    test.set_most_waiting(0.005);
+    return test;
+  };
+  AddEdge(map_, "web", "ledger").set_calls_per_s(10);
+  AddEdge(map_, "web", "auth").set_calls_per_s(10);
+  sample("web", "ledger", 300);
+  sample("web", "auth", 100);  // on no path to ledger
+  pb::OpenTest& second = sample("orders", "ledger", 200);
+  EXPECT_EQ(Brief("web", "ledger"), "no-wait  web>ledger");
+  EXPECT_EQ(State("web", "ledger").as_of().seconds(), 200);
+  second.mutable_since()->set_seconds(400);
+  EXPECT_EQ(State("web", "ledger").as_of().seconds(), 300);
+  second.clear_most_waiting();
+  EXPECT_FALSE(State("web", "ledger").has_as_of());
+}
+
 TEST_F(States, ACallbackMayCarryAWait) {
   Ignore("orders", "ledger");
   AddEdge(map_, "ledger", "auth").set_calls_per_s(10);

@@ -58,6 +58,17 @@ TEST_F(AskedAgain, AProvedPairIsTestedAfreshAndOnlyOnce) {
   EXPECT_THAT(map_.open_tests(), testing::IsEmpty());
 }
 
+TEST_F(AskedAgain, NoCallIsIgnoredWhileAHostOfTheCallerFollowsNoThreads) {
+  Ignore();
+  ASSERT_TRUE(map_.traces().at(0).ignored());
+  sensor_ = Sensor::kRequests;
+  Pass(kMinute);
+  EXPECT_THAT(map_.traces(), testing::IsEmpty());
+  sensor_ = Sensor::kOwners;
+  Pass(kMinute);
+  EXPECT_TRUE(map_.traces().at(0).ignored());
+}
+
 TEST_F(AskedAgain, OnlyNewRequestsBearOutThatThereIsNoWait) {
   Ignore();
   ASSERT_TRUE(map_.traces().at(0).ignored());
