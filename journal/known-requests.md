@@ -11,7 +11,7 @@ one that came [over a Unix socket](bugs/unix-service-not-charged-for-held-calls.
 | Note each process that answers anything uncounted | A first request has no answer yet, and Linux 6.1 shows no Unix socket |
 | Wait a fixed time after a start | No time is long enough, and it mends one case |
 | Have the agent's process take a census | It is too late for a process that lives for one request, and `sock_diag` shows no container |
-| **Search the calling process's files in the kernel** | Chosen. An answer needs a socket, so one test covers every case |
+| **Search the calling process's files in the kernel** | Chosen. An answer needs a socket, so one test covers every case but [a worker behind pipes](bugs/worker-behind-pipes-is-not-charged.md) |
 
 A search also covers three ancestors in the same cgroup and network namespace, for helpers. It runs only with a call that could be a trial, reads at most 256 files at a time, and rests 100 ms for each 64 of them. It runs again after each hold, so a request that came since the last one meets one hold at most.
 It also repairs the count. So the count can forget a vanished connection after one or two minutes, where it took five to ten, and still never loses a long request.
@@ -27,6 +27,7 @@ It also repairs the count. So the count can forget a vanished connection after o
 | **Learn which sizes end a request, for each listener** | Chosen. A size is trusted once a client has gone on after it, and never again once the server has. First requests learn apart, since they have the handshakes |
 
 An answer that has begun is also over after ten minutes of silence. A connection's first answer is over after one minute if its size is that of later whole ones, since a pool's spare connection may be used just once.
+A client that speaks twice in a row has sent two requests or [a late body](bugs/late-body-stopped-held-calls.md), and that is learned for each listener too.
 
 ## What it costs
 

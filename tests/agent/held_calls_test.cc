@@ -2,6 +2,7 @@
 // the other tests, so the store that it calls is on the node "client".
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <sys/prctl.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 
@@ -368,6 +369,119 @@ TEST_F(OpenRequests, AChildsRequestsCountThoughItsParentMadeTheConnection) {
   }
   CheckSystem(waitpid(child, nullptr, 0), "waitpid");
   EXPECT_EQ(std::ranges::count_if(path_.Events(), [](const Event& event) { return event.odds != 0; }), 0);
+}
+
+class LateBodies : public OpenRequests {
+ protected:
+  // A first part must go unanswered for 600 longest requests, of 1 ms each here.
+  static constexpr Micros kProof = 700 * kMillisecond;
+
+  void Post(size_t head = 150) {
+    SleepFor(kRest);
+    Pass(user_.client, user_.server, head);
+    SleepFor(kRest);
+    Pass(user_.client, user_.server, 200);
+    Pass(user_.server, user_.client);
+  }
+  void GetAfter(Micros pause) {
+    SleepFor(pause);
+    Pass(user_.client, user_.server);
+    Pass(user_.server, user_.client);
+  }
+
+  const Link user_ = Pooled();
+};
+
+TEST_F(LateBodies, TheFirstMayBeASecondRequest) {
+  Post();
+  EXPECT_EQ(Work(), 0);
+}
+
+TEST_F(LateBodies, StopNoHoldOnceTheirHeadsHaveDrawnNoAnswer) {
+  Post();
+  GetAfter(kProof);
+  Post();
+  EXPECT_EQ(Work(), 4);
+}
+
+TEST_F(LateBodies, AFirstPartOfAnotherSizeMayBeARequest) {
+  Post();
+  GetAfter(kProof);
+  Post(600);
+  EXPECT_EQ(Work(), 0);
+}
+
+TEST_F(LateBodies, ASecondAnswerShowsThatRequestsOverlap) {
+  Post();
+  SleepFor(kRest);
+  Pass(user_.server, user_.client);
+  GetAfter(kProof);
+  Post();
+  EXPECT_EQ(Work(), 0);
+}
+
+// Until the first request's answer comes, it has the packets of a late body.
+TEST_F(LateBodies, KnownIssueAListenersFirstOverlapPassesForOneIfItLastsLong) {
+  Post();
+  GetAfter(kProof);
+  const int held = Work();
+  Pass(user_.server, user_.client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held, 1), "held");
+}
+
+// This process is the front of a service, and its worker is not close kin.
+class NamedWorkers : public OpenRequests {
+ protected:
+  pb::Catalog::Program& program() { return *plan_.mutable_instances(0)->mutable_program(); }
+
+  // Returns the Work() of a process of that name. It is too far below this one to pass for its helper.
+  int WorkAs(const char* name, int generations = 5) {
+    const pid_t child = CheckSystem(fork(), "fork");
+    if (child == 0) {
+      user_ = {};
+      prctl(PR_SET_NAME, name);
+      _exit(generations == 1 ? Work() : WorkAs(name, generations - 1));
+    }
+    int status = -1;
+    CheckSystem(waitpid(child, &status, 0), "waitpid");
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  }
+  void OpenRequest() {
+    Load();
+    Serve(0);
+    user_ = Ask();
+  }
+
+ private:
+  Link user_;
+};
+
+TEST_F(NamedWorkers, OneWithTheServicesCommandHoldsARequestOnceAndAJobKeepsItsHolds) {
+  program().set_command("/opt/bin/shopd");
+  OpenRequest();
+  EXPECT_EQ(WorkAs("shopd"), 1);
+  EXPECT_EQ(WorkAs("job"), 4);
+}
+
+TEST_F(NamedWorkers, SoDoesOneInTheFrontsUnit) {
+  program().set_unit("shop");
+  OpenRequest();
+  EXPECT_EQ(WorkAs("worker"), 1);
+}
+
+TEST_F(NamedWorkers, ARequestThatTheFrontHidesStopsAllHolds) {
+  program().set_command("shopd");
+  OpenRequest();
+  path_.Restart();
+  Load();
+  Serve(0);
+  EXPECT_EQ(WorkAs("shopd"), 0);
+}
+
+TEST_F(NamedWorkers, KnownIssueOneThatIsNotKnownByNamePassesForAJob) {
+  OpenRequest();
+  const int held = WorkAs("worker");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held, 1), "held");
 }
 
 class UnixRequests : public OpenRequests {

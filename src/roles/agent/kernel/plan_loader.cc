@@ -124,6 +124,24 @@ uint16_t PortlessBudget(const pb::CallPlan& calls, const pb::HostPlan& plan,
   return wanted ? lowest : 0;
 }
 
+ProgramNaming NamingOf(const pb::Catalog::Program& program) {
+  if (!program.unit().empty() || !program.container().empty()) return kNamedByGroup;
+  return program.command().empty() ? kNotNamed : kNamedByCommand;
+}
+
+// See bpf/named_workers.h. `ids` has the accounts of the plan's instances.
+void LoadCommands(const pb::HostPlan& plan, std::span<const uint32_t> ids, const Programs& programs) {
+  Table<ProcessName, uint32_t> commands;
+  for (int i = 0; i < plan.instances_size(); ++i) {
+    const std::string& command = plan.instances(i).program().command();
+    if (ids[i] == 0 || command.empty()) continue;
+    ProcessName name{};
+    command.copy(name.text, sizeof name.text - 1, command.rfind('/') + 1);
+    if (!commands.emplace(name, ids[i]).second) commands[name] = UINT32_MAX;
+  }
+  BpfMap<ProcessName, uint32_t>(programs.object(), "named_commands").Replace(commands);
+}
+
 // Keeps the holds.
 void ForgetRequests(Budget& budget) {
   for (BudgetCounts& counts : budget.ring) counts.seen = 0;
@@ -244,7 +262,8 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
                          .all_clients_are_own = all,
                          .all_clients_are_unsure = all_unsure,
                          .is_pod = !instance.leases().empty() && !instance.leases(0).pod_uid().empty(),
-                         .is_leased = !instance.leases().empty()};
+                         .is_leased = !instance.leases().empty(),
+                         .named_by = NamingOf(instance.program())};
     if (all) continue;
     for (const Address& client : unsure) own_clients[{ToWire(client), ids.back()}] = false;
     for (const Address& client : own) own_clients[{ToWire(client), ids.back()}] = true;
@@ -279,6 +298,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
   }
   programs.spared_clients().Replace(spared);
   LoadDoubts(plan, programs);
+  LoadCommands(plan, ids, programs);
   programs.listeners().Replace(listeners);
   programs.rules().Replace(rules);
   // It stays set, so that the requests which come between two tests are counted as open too.

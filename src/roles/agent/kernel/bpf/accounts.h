@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/budget/siphash.h"
+#include "roles/agent/kernel/bpf/named_workers.h"
 #include "roles/agent/kernel/bpf/new_clients.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
@@ -103,9 +104,9 @@ __noinline uint32_t FindAccountOfCall(const struct Visit* visit, struct Flow* fl
   return *id;
 }
 
-// For such a call. A process that is unknown may be any instance's, so it gets a number that no rule has.
-__noinline uint32_t CallerOf(const struct Flow* flow) {
-  if (!flow || flow->process == 0) return UINT32_MAX;
+// For such a call. Gives the instance for which its process or that one's close kin has answered, or 0.
+__noinline uint32_t AnswersFor(const struct Flow* flow) {
+  if (!flow) return 0;
   const uint32_t* instance = bpf_map_lookup_elem(&serving_processes, COPY(flow->process));
   // A process that was started for one request makes its calls before it has ever answered.
   if (!instance) instance = bpf_map_lookup_elem(&serving_processes, COPY(flow->parent));
@@ -113,6 +114,13 @@ __noinline uint32_t CallerOf(const struct Flow* flow) {
   // Or its parent opens the connections for it.
   if (!instance) instance = bpf_map_lookup_elem(&serving_processes, COPY(flow->process | kForksOf));
   return instance ? *instance : 0;
+}
+
+// A process that is unknown may be any instance's, so it gets a number that no rule has.
+__noinline uint32_t CallerOf(const struct Flow* flow) {
+  if (!flow || flow->process == 0) return UINT32_MAX;
+  const uint32_t instance = AnswersFor(flow);
+  return instance != 0 ? instance : InstanceThatNames(flow->task);
 }
 
 // Every node has exempt pods on its network, and puts its address on the calls that come in at a NodePort.

@@ -32,7 +32,7 @@ __noinline int NoteServingProcess(const struct Flow* flow) {
   if (!flow) return 0;
   NoteServing(flow->process, flow->instance);
   if (flow->forked) NoteServing(flow->parent | kForksOf, flow->instance);
-  return 0;
+  return NoteFront(flow);
 }
 
 RIPPLE_INLINE struct CreditKey KeyOfDoubt(struct WireAddress address, bool is_here, uint32_t instance) {

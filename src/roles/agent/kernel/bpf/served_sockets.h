@@ -1,8 +1,9 @@
 // A call is held only if each request that it could delay is in the count of its instance's open ones.
 // Packets can't show that: a request may be older than the agent, or come by UDP, over a Unix socket or at a
 // port that no plan lists. But its answer needs a socket. So the calling process's files are searched, with
-// those of the ancestors that may have started it as their helper. A search goes on in small steps, one with
-// each call that could be a trial, and nothing is held until it has ended.
+// those of the ancestors that may have started it as their helper, and a named worker's with its front's. A
+// search goes on in small steps, one with each call that could be a trial, and nothing is held until it has
+// ended.
 //
 // A task or a file may be freed meanwhile. The reads survive that.
 #pragma once
@@ -28,7 +29,8 @@ struct SearchKey {
 };
 
 struct Search {
-  uint64_t task;  // whose files are being searched; 0 between searches
+  uint64_t task;   // whose files are being searched; 0 between searches
+  uint64_t front;  // whose are searched last, or 0
   uint64_t began_us;
   uint64_t next_us;  // when the next may begin
   uint64_t clean_until_us;
@@ -97,7 +99,7 @@ __noinline int HidesRequest(const struct Visit* visit, uint64_t sk, uint32_t cal
     Uncount(flow);
     return false;
   }
-  if (caller == 0 || flow->instance != caller || (flow->has_overlapped && flow->past_first_request))
+  if (caller == 0 || flow->instance != caller || (flow->past_first_request && MayOverlap(flow, &called)))
     return true;
   CountAsOpen(visit, flow);
   return false;
@@ -156,6 +158,10 @@ __noinline int SearchWord(const struct Visit* visit, struct Search* search, uint
   if (search->word >= BPF_CORE_READ(table, max_fds) / kFilesInWord) {
     search->word = 0;
     search->task = search->ancestors++ < kSearchedAncestors ? ParentInSameService(search->task) : 0;
+    if (search->task != 0) return 0;
+    search->task = search->front;
+    search->front = 0;
+    search->ancestors = kSearchedAncestors;
     if (search->task == 0) EndSearch(visit, search, true);
     return 0;
   }
@@ -181,6 +187,12 @@ __noinline int BeginSearch(const struct Visit* visit, const struct Flow* flow, s
   search->unix_request = 0;
   // A process that has ended may have left its connection to any other.
   if (BPF_CORE_READ(task, tgid) != flow->process) EndSearch(visit, search, false);
+  search->front = 0;
+  if (flow->caller == 0 || AnswersFor(flow) != 0) return 0;
+  const struct Front* front = bpf_map_lookup_elem(&fronts, COPY(flow->caller));
+  if (front) search->front = front->task;
+  task = (const struct task_struct*)search->front;
+  if (!front || BPF_CORE_READ(task, tgid) != front->process) EndSearch(visit, search, false);
   return 0;
 }
 

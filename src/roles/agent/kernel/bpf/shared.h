@@ -196,6 +196,15 @@ struct Terms {
   uint16_t is_pod;
   uint16_t is_leased;     // so its listeners are just as it has bound them
   uint16_t portless_ppm;  // of calls: the budget of a caller that has no port, as in unix_requests.h
+  uint32_t named_by;      // a ProgramNaming
+};
+
+// How the catalog names an instance's program. See named_workers.h.
+enum ProgramNaming { kNotNamed, kNamedByCommand, kNamedByGroup };
+
+// As the kernel keeps a process's name: cut short, and filled with zeros.
+struct ProcessName {
+  char text[16];
 };
 
 struct CreditKey {
@@ -249,11 +258,13 @@ enum FlowPhase { kFlowSynSeen, kFlowSynAnswered, kFlowEstablished };
 struct Flow {
   struct Stream requests;
   struct Stream replies;
-  uint64_t start_ns;       // of its SYN; 0 if that was not seen
-  uint64_t since_us;       // when it was established
-  uint64_t held_at_us;     // when the lane of its latest hold was claimed
-  uint64_t noted_us;       // see NoteSender()
-  uint64_t task;           // the kernel's address of `process`
+  uint64_t start_ns;    // of its SYN; 0 if that was not seen
+  uint64_t since_us;    // when it was established
+  uint64_t held_at_us;  // when the lane of its latest hold was claimed
+  uint64_t noted_us;    // see NoteSender()
+  uint64_t task;        // the kernel's address of `process`
+  uint64_t heads;       // see open_requests.h, like the next
+  uint64_t heads_since_us;
   uint32_t identity;       // its SYN's sequence number, or its UDP socket's cookie
   uint32_t reported_span;  // the low bits of the last in which its datagrams were said to arrive
   uint32_t round_trip_us;
