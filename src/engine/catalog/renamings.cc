@@ -22,9 +22,8 @@ void AddHeirs(const Catalog& catalog, const Row& row, std::set<ServiceId>& heirs
   heirs.erase(kNoService);
 }
 
-}  // namespace
-
-std::vector<Renaming> RenamingsIn(const Catalog& catalog) {
+template <typename Test>
+std::vector<Renaming> RenamingsWhere(const Catalog& catalog, const Test& test) {
   std::vector<Renaming> renamings;
   for (ServiceId from = 0; from < catalog.service_count(); ++from) {
     if (!catalog.service(from).leased()) continue;
@@ -33,13 +32,46 @@ std::vector<Renaming> RenamingsIn(const Catalog& catalog) {
       AddHeirs(catalog, row, heirs);
       for (const ServiceId to : heirs) {
         for (const std::string& name : row.hosts()) {
-          if (const HostId host = catalog.FindHost(name); host != kNoHost)
+          if (const HostId host = catalog.FindHost(name); host != kNoHost && test(from, row, host))
             renamings.push_back({from, to, host});
         }
       }
     }
   }
   return renamings;
+}
+
+}  // namespace
+
+std::vector<Renaming> RenamingsIn(const Catalog& catalog) {
+  return RenamingsWhere(catalog, [](ServiceId, const Row&, HostId) { return true; });
+}
+
+std::vector<Renaming> UnreportedRenamingsIn(const Catalog& catalog) {
+  return RenamingsWhere(catalog, [&](ServiceId from, const Row& row, HostId host) {
+    return std::ranges::any_of(catalog.InstancesOn(host), [&](const auto& lease) {
+      return lease->term.open() && lease->service == from && lease->data.unit() == row.program().unit() &&
+             lease->data.container() == row.program().container();
+    });
+  });
+}
+
+std::set<std::string> HostsBequeathedTo(const Catalog& catalog, const std::set<ServiceId>& services) {
+  const auto is_among = [&](const std::string& name) { return services.contains(catalog.FindService(name)); };
+  std::set<std::string> hosts;
+  for (const pb::Catalog::Service& service : catalog.data().services()) {
+    for (const Row& row : service.instances()) {
+      if (service.leased() && std::ranges::any_of(row.heirs(), is_among))
+        hosts.insert(row.hosts().begin(), row.hosts().end());
+    }
+  }
+  return hosts;
+}
+
+bool AwaitsAnHeir(const Catalog& catalog, ServiceId service) {
+  const auto is_missing = [&](const std::string& name) { return catalog.FindService(name) == kNoService; };
+  return std::ranges::any_of(catalog.service(service).instances(),
+                             [&](const Row& row) { return std::ranges::any_of(row.heirs(), is_missing); });
 }
 
 std::set<std::string> DeparturesFrom(const pb::Catalog::Service& service) {

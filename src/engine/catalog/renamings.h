@@ -25,6 +25,15 @@ struct Renaming {
 
 // Those on the catalog's present hosts, to its present services.
 std::vector<Renaming> RenamingsIn(const Catalog& catalog);
+// Those of them whose instances still have their leases under the old name, as no agent has reported them
+// since.
+std::vector<Renaming> UnreportedRenamingsIn(const Catalog& catalog);
+// The names of the hosts, retired or not, on which an instance was given the name of one of these services.
+// It may not have run under that name yet.
+std::set<std::string> HostsBequeathedTo(const Catalog& catalog, const std::set<ServiceId>& services);
+// Whether one of its instances was given a name that is no service's yet, so that only the old one reaches
+// it.
+bool AwaitsAnHeir(const Catalog& catalog, ServiceId service);
 
 // One text for each instance that has left the service, whatever it has been called since. What was proved of
 // the service before the list grew may have been true only of that instance.

@@ -6,6 +6,7 @@
 #include "engine/catalog/lease_index.h"
 #include "engine/catalog/pod_network.h"
 #include "engine/catalog/pods.h"
+#include "engine/catalog/renamings.h"
 #include "plumbing/base/packed_addresses.h"
 #include "proto/recording.pb.h"
 #include "roles/controller/registry/settings.h"
@@ -30,17 +31,20 @@ bool IsExempt(const pb::Policy& policy, const Catalog& catalog, ServiceId id) {
   return LimitOf(policy, catalog, id) == 0 || (RunsInPods(catalog, id) && IsOnlyWatched(policy, catalog, id));
 }
 
-// Those on which an adopted service that is exempt has ever run. No agent is needed to say that it still
-// does.
+// Those on which an adopted service that is exempt has ever run, under its name or an earlier one. No agent
+// is needed to say that it still does.
 std::set<std::string> FormerHostsOfExempt(const Catalog& catalog, const pb::Policy& policy) {
   std::set<std::string> hosts;
+  std::set<ServiceId> exempt;
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
     if (!catalog.service(id).leased() || catalog.service(id).instances().empty() ||
         !IsExempt(policy, catalog, id))
       continue;
+    exempt.insert(id);
     for (const pb::Catalog::Instance& footprint : catalog.service(id).instances())
       hosts.insert(footprint.hosts().begin(), footprint.hosts().end());
   }
+  hosts.merge(HostsBequeathedTo(catalog, exempt));
   return hosts;
 }
 
@@ -234,6 +238,10 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
     budget_ppm_.push_back(ripplemap::BudgetOf(policy, catalog, id));
     exempt_.push_back(LimitOf(policy, catalog, id) == 0);
   }
+  for (const Renaming& one : UnreportedRenamingsIn(catalog)) {
+    const uint32_t limit = LimitOf(policy, catalog, one.to);
+    if (limit < LimitOfHeirs(one.host, one.from)) limits_of_heirs_[{one.host, one.from}] = limit;
+  }
   allow_all_ &= spared_.empty() && unheard_.empty() &&
                 std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
   std::vector<Address> addresses = AddressesOfExemptPods(catalog, policy);
@@ -273,14 +281,21 @@ bool PlanLimits::CutLike(const PlanLimits& other) const {
   return budget_ppm_ == other.budget_ppm_ && exempt_ == other.exempt_ && unheard_ == other.unheard_ &&
          spared_ == other.spared_ && changing_holder_ == other.changing_holder_ &&
          spared_addresses_ == other.spared_addresses_ && spared_in_cluster_ == other.spared_in_cluster_ &&
-         doubts_ == other.doubts_;
+         doubts_ == other.doubts_ && limits_of_heirs_ == other.limits_of_heirs_;
+}
+
+uint32_t PlanLimits::LimitOfHeirs(HostId host, ServiceId service) const {
+  const auto found = limits_of_heirs_.find({host, service});
+  return found == limits_of_heirs_.end() ? uint32_t{kBudgetMaxPpm} : found->second;
 }
 
 void PlanLimits::Apply(pb::HostPlan& plan) const {
   const bool is_holder = !catalog_->host(plan.host()).agentless() && !changing_holder_.contains(plan.host());
   for (pb::InstancePlan& instance : *plan.mutable_instances()) {
     const bool is_unheard = unheard_.contains(plan.host()) && catalog_->service(instance.service()).leased();
-    const uint32_t allowed = is_unheard ? 0 : budget_ppm_.at(instance.service());
+    const uint32_t allowed = is_unheard ? 0
+                                        : std::min(budget_ppm_.at(instance.service()),
+                                                   LimitOfHeirs(plan.host(), instance.service()));
     instance.set_budget_ppm(std::min(instance.budget_ppm(), allowed));
     if (paused_.at(plan.host()) || allowed == 0 || !is_holder) ClearRules(instance);
     RemoveIf(*instance.mutable_on_replies(), [&](const pb::InstancePlan::ReplyRule& rule) {
@@ -296,10 +311,11 @@ void PlanLimits::Apply(pb::HostPlan& plan) const {
 void PlanLimits::StopFollowing(pb::HostPlan& plan) const {
   const bool is_paused = paused_.at(plan.host());
   const std::span<const ServiceId> services = catalog_->ServicesOn(plan.host());
-  if (!is_paused && std::ranges::none_of(services, [this](ServiceId id) { return exempt_[id]; })) return;
+  const auto is_exempt = [&](ServiceId id) { return exempt_[id] || LimitOfHeirs(plan.host(), id) == 0; };
+  if (!is_paused && std::ranges::none_of(services, is_exempt)) return;
   // One that has left the host may have been renamed to the exempt one.
   const auto may_be_exempt = [&](ServiceId id) {
-    return std::ranges::count(services, id) == 0 || exempt_[id];
+    return std::ranges::count(services, id) == 0 || is_exempt(id);
   };
   for (std::string& bytes : *plan.mutable_recording()) {
     pb::Recording recording;

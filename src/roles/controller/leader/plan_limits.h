@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
@@ -42,6 +43,9 @@ class PlanLimits {
   bool CutLike(const PlanLimits& other) const;
 
  private:
+  // The strictest limit of the names that the service's instances on the host have been given, but have yet
+  // to be reported under.
+  uint32_t LimitOfHeirs(HostId host, ServiceId service) const;
   void LimitCalls(pb::HostPlan& plan) const;
   void StopFollowing(pb::HostPlan& plan) const;
   void SpareExemptCallers(pb::HostPlan& plan) const;
@@ -54,6 +58,7 @@ class PlanLimits {
   std::set<HostId> spared_;           // where an exempt service runs
   std::set<HostId> unheard_;          // whose adopted programs may be others by now, or under other rules
   std::set<HostId> changing_holder_;
+  std::map<std::pair<HostId, ServiceId>, uint32_t> limits_of_heirs_;
   std::optional<std::string> spared_addresses_ = "";  // theirs, packed; nothing if there are too many
   // The same for the nodes of a cluster in which some of them are other pods', by its source.
   std::map<std::string, std::string, std::less<>> spared_in_cluster_;

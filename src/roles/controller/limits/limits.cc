@@ -163,6 +163,7 @@ void ForgetSpareRows(const Catalog& catalog, const pb::Policy& policy, InstanceT
   const std::set<std::string> exempt = ExemptByRules(table, rules);
   const Orders orders = {rules, policy, exempt};
   RenamedRows renamed(catalog, table);
+  const std::map<std::string, Limit> limited = LimitsIn(table, rules, policy);
   for (auto& [name, rows] : table) {
     const HostId host = catalog.FindHost(name);
     const std::map<std::string, Limit> limits = LimitsOn(name, rows, orders);
@@ -179,7 +180,12 @@ void ForgetSpareRows(const Catalog& catalog, const pb::Policy& policy, InstanceT
       } else if (host != kNoHost && std::ranges::count(catalog.listed().ServicesOn(host), service) > 0) {
         is_spare &= row.mapped().container_sockets.empty() && row.mapped().listed_at == 0;
       }
-      is_spare = is_spare && renamed.Drop(id, row.mapped());
+      // Until it has run under its new name, only this row says that the heir's limit concerns the host.
+      const auto rests_on_row = [&, &rows = rows](const std::string& heir) {
+        return limited.contains(heir) && !rows.contains({heir, id.unit, id.container});
+      };
+      is_spare = is_spare && std::ranges::none_of(row.mapped().heirs, rests_on_row) &&
+                 renamed.Drop(id, row.mapped());
       workloads[id.service] -= is_spare;
       if (!is_spare) rows.insert(std::move(row));
     }

@@ -1,7 +1,10 @@
 // What a service keeps when its name changes.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "engine/catalog/renamings.h"
+#include "proto/recording.pb.h"
 #include "roles/controller/members/test_adopter.h"
 
 namespace ripplemap::controller {
@@ -75,6 +78,96 @@ TEST_F(Renamed, ARuleAlsoRenamesAnInstanceThatIsUnheard) {
   Pass(kHour);
   Apply(kWebIsShop);
   EXPECT_THAT(Heirs("web"), ElementsAre("shop"));
+}
+
+TEST_F(Renamed, AnHeirsExemptionSparesTheHostOfAnUnheardInstance) {
+  says_.erase("b");
+  Pass(kHour);
+  Apply(kWebIsShop);
+  EXPECT_FALSE(Spares(1));
+  Choose("shop", 0);
+  EXPECT_TRUE(Spares(1));
+  Choose("shop", kFullBudgetPpm);
+  EXPECT_FALSE(Spares(1));
+}
+
+TEST_F(Renamed, AnHeirsExemptionSparesTheHostOfAStoppedInstanceAfterItsOldNameIsRetired) {
+  says_["b"] = kHostB;
+  RunOnA(Unit("db", 5432));
+  Apply(R"(adopt { host: "b" unit: "web" name: "db" })");
+  Choose("db", 0);
+  EXPECT_TRUE(Spares(1));
+  for (int day = 0; day < 10; ++day) Pass(kDay);
+  SaveANewRow();
+  ASSERT_EQ(catalog().FindService("web"), kNoService);
+  EXPECT_TRUE(Spares(1));
+}
+
+TEST_F(Renamed, AnHeirsLimitReachesALeaseThatStillHasTheOldName) {
+  const auto follows_on_b = [&] {
+    pb::Recording recording = FromText<pb::Recording>("follows { until_us: 1000 }");
+    recording.mutable_follows(0)->add_services(Id("web"));
+    pb::HostPlan plan;
+    plan.set_host(1);
+    plan.add_recording(recording.SerializeAsString());
+    const Catalog now = catalog();
+    PlanLimits(now, policy_, {}).Apply(plan);
+    return recording.ParseFromString(plan.recording(0)) && recording.follows(0).until_us() != 0;
+  };
+  Apply(kAllow);
+  says_["b"] = R"(addresses: "10.0.0.2")";  // a new agent, which has yet to find its programs
+  Apply(kAllow + R"(adopt { host: "b" unit: "web" name: "db" })");
+  ASSERT_THAT(On(1), ElementsAre("web"));
+  Choose("db", 100);
+  EXPECT_EQ(BudgetOn(1, Id("web")), 100U);
+  EXPECT_TRUE(follows_on_b());
+  Choose("db", 0);
+  EXPECT_EQ(BudgetOn(1, Id("web")), 0U);
+  EXPECT_FALSE(follows_on_b());
+  EXPECT_EQ(BudgetOn(0, Id("web")), kFullBudgetPpm);
+}
+
+TEST_F(Renamed, AnHeirsLimitLeavesAloneWhatKeptTheOldNameOnItsHost) {
+  const std::string rules = kAllow + R"(adopt { unit: "db" name: "web" })";
+  Apply(rules);
+  Apply(rules + R"(adopt { host: "a" unit: "web" name: "trial" })");
+  Choose("trial", 0);
+  EXPECT_EQ(BudgetOn(0, Id("web")), kFullBudgetPpm);
+}
+
+TEST_F(Renamed, TheOldNameTakesALimitWhileAnHeirIsNoServiceYet) {
+  const std::string survey = says_.extract("b").mapped();
+  Pass(kHour);
+  Apply(kAllow + R"(adopt { unit: "web" name: "{name}-{host}" })");
+  ASSERT_EQ(catalog().FindService("web-b"), kNoService);
+  Choose("web", 0);
+  EXPECT_TRUE(Spares(1));
+  says_["b"] = survey;
+  Pass(kMinute);
+  EXPECT_EQ(Budget("web-b"), 0U);
+}
+
+// A row has heirs only if all of its programs leave.
+TEST_F(Renamed, KnownIssueAnHeirsExemptionMissesAnUnheardProgramThatLeftASharedRow) {
+  const std::string rest = R"(adopt { command: "kv" name: "store" })";
+  Apply(rest);
+  says_["b"] += Command("kv", 9000) + Command("kv", 9001);
+  Pass(kMinute);
+  says_.erase("b");
+  Pass(kHour);
+  Apply(R"(adopt { port: 9001 name: "db" })" + rest);
+  Choose("db", 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Spares(1)), "Spares");
+}
+
+// An instance inherits only from the names under which it has run.
+TEST_F(Renamed, KnownIssueAnUnheardInstanceThatIsSplitOffLosesTheExemptionOfANameItNeverRanUnder) {
+  says_.erase("b");
+  Pass(kHour);
+  Apply(kWebIsShop);
+  Choose("shop", 0);
+  Apply(kSplitOffB + kWebIsShop);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Spares(1)), "Spares");
 }
 
 TEST_F(Renamed, ASplitLeavesSeveralHeirs) {
@@ -353,12 +446,18 @@ TEST_P(Estate, NoExemptionOrWatchIsEverLost) {
     for (const Program& one : programs_) {
       const ServiceId service = now.FindService(one.host, {Address::FromV4(0x0a000001 + one.host), one.port});
       SCOPED_TRACE(fmt::format("step {}, {} at {}:{}", step, one.name, kHosts[one.host], one.port));
+      // A program is under the exemption of its name by the rules, whether or not it has run under that.
+      // Those that share a row are a known issue.
+      const bool is_exempt = one.port < 9000 && !one.name.empty() &&
+                             now.FindService(one.ruled) != kNoService &&
+                             ChosenBudget(policy_, one.ruled) == 0;
+      ASSERT_TRUE(!is_exempt || Spares(one.host));
       ASSERT_TRUE(!IsSeen(one) || (service != kNoService && now.service(service).name() == one.name));
       if (service == kNoService) continue;
       ASSERT_TRUE(!IsSeen(one) || HeirsOf(now, service).empty());
       if (BudgetOn(one.host, service) == 0) continue;
       ++held;
-      ASSERT_FALSE(one.spared || one.exempt);
+      ASSERT_FALSE(one.spared || one.exempt || is_exempt);
       ASSERT_TRUE(one.allowed || chosen_.contains(now.service(service).name()));
     }
   }

@@ -103,12 +103,14 @@ class Adopting : public testing::Test {
     PlanLimits(now, policy_, {}).Apply(plan);
     return instance.budget_ppm();
   }
-  bool SparesA() const {
+  bool SparesA() const { return Spares(0); }
+  // Whether the other host's plan lists this one's address.
+  bool Spares(HostId host) const {
     const Catalog now = catalog();
     pb::HostPlan plan;
-    plan.set_host(1);
+    plan.set_host(1 - host);
     PlanLimits(now, policy_, {}).Apply(plan);
-    return std::ranges::count(UnpackAddresses(plan.spared_clients()), Address::FromV4(0x0a000001)) > 0;
+    return std::ranges::count(UnpackAddresses(plan.spared_clients()), Address::FromV4(0x0a000001 + host)) > 0;
   }
   Catalog catalog() const { return *desk_.catalog(); }
   std::set<std::string> On(HostId host) const {

@@ -108,8 +108,10 @@ void SetBudget(const std::string& service, uint32_t ppm, const Catalog& catalog,
   const bool is_said = policy.budget_ppm().contains(service) &&
                        policy.budget_ppm().at(service) < kFullBudgetPpm &&
                        (ppm == kFullBudgetPpm || ppm == policy.budget_ppm().at(service));
-  if (!is_said) RefuseFormer("budget", service, catalog);
-  if (catalog.FindService(service) == kNoService) {
+  const ServiceId id = catalog.FindService(service);
+  const bool has_no_other_name = ppm < kFullBudgetPpm && id != kNoService && AwaitsAnHeir(catalog, id);
+  if (!is_said && !has_no_other_name) RefuseFormer("budget", service, catalog);
+  if (id == kNoService) {
     if (!policy.budget_ppm().contains(service))
       throw Error("budget for {}: the catalog has no such service", service);
     if (ppm != kFullBudgetPpm) {
@@ -121,7 +123,6 @@ void SetBudget(const std::string& service, uint32_t ppm, const Catalog& catalog,
     }
   }
   // A source may have a service only watched, until the policy names it.
-  const ServiceId id = catalog.FindService(service);
   if (ppm == kFullBudgetPpm && (id == kNoService || !catalog.service(id).leased())) {
     policy.mutable_budget_ppm()->erase(service);
     policy.mutable_budget_version()->erase(service);
