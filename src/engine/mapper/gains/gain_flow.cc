@@ -55,8 +55,8 @@ void AddTerm(const char* name, double factor, GainTerms& terms) {
 }  // namespace
 
 GainFlow::Flow& GainFlow::Flow::operator+=(const Flow& more) {
-  return *this = {low + more.low,    estimate + more.estimate, high + more.high,
-                  seen || more.seen, may_wait + more.may_wait, counted + more.counted};
+  return *this = {low + more.low,    estimate + more.estimate,       high + more.high,
+                  seen || more.seen, most_likely + more.most_likely, counted + more.counted};
 }
 
 GainFlow::GainFlow(const CallGraph& graph, const Catalog& catalog, ServiceId from)
@@ -170,14 +170,14 @@ GainFlow::Flow GainFlow::Through(const Node& node, bool is_first, double all_req
     out.high += std::min(some.high * most * std::max(scale, kDriftOfMix), high * std::max(some.high, group));
     out.estimate += some.estimate * scale * calls.likely / sample.requests;
     out.low += std::max(low * std::max(some.low, group) - most * std::max(group - some.low, 0.0), 0.0);
-    out.may_wait +=
-        some.may_wait * (calls.possible / sample.requests + ErrorOf(calls.possible, sample.requests, 1));
+    out.most_likely +=
+        some.most_likely * (calls.likely / sample.requests + ErrorOf(calls.likely, sample.requests, 1));
     out.seen |= some.seen && calls.most > 0;
   }
   out.counted = in.counted * counted;
   if (!is_sampled) {
     out.estimate = in.estimate * counted;
-    out.may_wait = in.may_wait * most_counted;
+    out.most_likely = in.most_likely * most_counted;
   }
   if (in.high == 0) return out;
 
@@ -242,7 +242,7 @@ bool GainFlow::IsUnawaited(ServiceId dependency, double most) const {
   if (all_hidden_ || hidden_.contains(dependency) || inflows == into_.end()) return false;
   Flow sum;
   for (const auto& [caller, inflow] : inflows->second.inflows) sum += inflow.flow;
-  return sum.may_wait < std::min(most, kSlack * sum.counted);
+  return sum.most_likely < std::min(most, kSlack * sum.counted);
 }
 
 Gain GainFlow::On(ServiceId dependency) const {

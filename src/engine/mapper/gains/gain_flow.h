@@ -40,9 +40,9 @@ class GainFlow {
     double low = 0;
     double estimate = 0;
     double high = 0;
-    bool seen = false;    // `high` is more than the allowance for a small sample
-    double may_wait = 0;  // all that are not seen to be ignored, or that the samples are too small to show
-    double counted = 0;   // if all requests were alike, and waited for all of their calls
+    bool seen = false;       // `high` is more than the allowance for a small sample
+    double most_likely = 0;  // the estimate, with all that the samples are too small to have shown
+    double counted = 0;      // if all requests were alike, and waited for all of their calls
 
     Flow& operator+=(const Flow& more);
   };
