@@ -192,16 +192,19 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 ## Open
 
 - [On a stalling machine, a consumer's calls are laid to the wrong job](bugs/a-stalled-consumer-takes-a-callee-for-its-queue.md)
+- [A true `depends` was removed once its service sent its headers early](bugs/an-unknown-wait-passed-for-an-ended-one.md)
 - [A call between an answer and a goodbye is slow to prove](bugs/call-before-a-goodbye-is-slow-to-prove.md)
 - [`cause` names a healthy database in calm minutes](bugs/cause-names-a-healthy-database.md)
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
 - [`perimeter` names no risk for containers that no agent can find](bugs/no-risk-for-containers-that-no-agent-finds.md)
+- [`no-wait` while half of all requests block in Redis for the callee's result](bugs/no-wait-while-requests-block-in-redis.md)
 - [Collectors that turn out to share one machine acknowledge records, though nobody asked for a trial](bugs/one-machine-site-is-a-trial-unasked.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
 - [A service's rates are near 0 just after it gets its name back](bugs/rate-is-low-after-a-name-returns.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 - [A call that has stopped keeps a rate through changes of leader](bugs/stopped-call-keeps-a-rate.md)
+- [A worker behind pipes had 6% of its service's requests held](bugs/worker-behind-pipes-is-not-charged.md)
 
 ## Partly fixed
 
@@ -536,6 +539,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One lagging member had a healthy etcd founded anew](bugs/lagging-member-erases-etcd.md)
 - [An install with larger volumes started empty beside the old ones](bugs/larger-claim-passes-over-its-volume.md)
 - [A stopped agent's last calls stayed off the map for ten minutes](bugs/last-span-unlisted.md)
+- [One POST with a late body stopped a service's held calls for good](bugs/late-body-stopped-held-calls.md)
 - [The proof of a shared process's late call gave a service its neighbour's call](bugs/late-call-false-in-shared-process.md)
 - [With flow records, a server's late close passed for its answer](bugs/late-close-passed-for-an-answer.md)
 - [After a collector's restart, an answered call was only in doubt](bugs/late-exported-answer-dropped.md)
@@ -618,6 +622,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`no-wait` while requests wait for another worker's call](bugs/no-wait-beside-another-workers-call.md)
 - [`no-wait` while a quarter of the requests wait, if those take over 6 s](bugs/no-wait-beside-long-requests.md)
 - ["No wait" for pairs that wait](bugs/no-wait-from-the-rows-alone.md)
+- [`no-wait` though an instance that can't be followed waits in every request](bugs/no-wait-though-an-instance-is-not-followed.md)
 - [During an upgrade, `health` counted no connection that timed out](bugs/old-agents-timeouts-are-no-refusals.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
 - [A returning controller's old pause undid a resume](bugs/old-pause-undoes-resume.md)
@@ -704,6 +709,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
 - [After a rule renamed a service, its perimeter was written empty](bugs/rename-lifted-a-perimeter.md)
 - [A renamed service was ranked and needed under both names](bugs/renamed-service-stayed-as-a-ghost.md)
+- [A renamed instance on a silent host could not be exempted](bugs/renamed-silent-instance-could-not-be-exempted.md)
 - [A command forgot the highest version once it had renewed the authority](bugs/renewed-authority-forgot-highest-version.md)
 - [After an interrupted restore, nothing said that the last catalog was lost](bugs/repeated-restore-hides-a-lost-catalog.md)
 - [A collector on an empty disk showed no gap for the exports that it had missed](bugs/replaced-collector-hides-outage.md)
@@ -842,6 +848,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A swap on a shared call held up many requests, and was charged as one](bugs/swap-of-a-shared-call-charged-once.md)
 - [A term could begin without a confirmed pause or exemption](bugs/term-begins-without-a-pause.md)
 - [A test expected both ends to list a reply whose request came before the agent](bugs/test-expects-a-reply-from-before-the-agent.md)
+- [`test` gave `no-wait` from the old samples of a second path](bugs/test-kept-the-old-no-wait-of-a-second-path.md)
 - [The test of a detector that is cut off had a race](bugs/test-of-a-cut-off-detector-had-a-race.md)
 - [`test` returns an earlier result, and tests nothing](bugs/test-repeats-an-old-result.md)
 - [Tests demanded holds from hosts that may not hold](bugs/tests-demanded-forbidden-holds.md)
