@@ -46,3 +46,8 @@ The second run was made before the last small changes to the linker.
 In the lab of witnesses, up to 3% of a quiet service's linked rows had a doubt. That was 8% for busy Python threads, and 15 to 45% for a busy gRPC server, whose frames can't all be linked.
 
 On an emulated Linux 6.1, the lab's cells of Node and Go had no false release, with the old hooks or the new. The new ones released 92 and 100% of a quiet service's last calls, and 58 and 66% of a busy one's. Each cell had only 50 or 100 requests.
+
+## The bank on a calm machine
+
+One run of 20 minutes, on five cores that lost 1% of their time, with the programs of 400cb774: 36 of 38 calls, 81 of 89 `depends`, 84 measured or inferred rows, and no false claim or overrun in 2,181 holds. `why` gave the true obstacle for 5 of the 8 missed pairs.
+0.6.0's figure of 74 came from a machine that lost 8%, so the two don't show a gain. They do show that the stricter rules leave the aim of 70 met.
